@@ -34,6 +34,9 @@ type UnsavedError = publication.UnsavedError
 type PublishOptions struct {
 	// Config describes the stream. Its Epoch is ignored.
 	Config protocol.StreamConfig
+	// Delay is the least spectator delay. A match starts with the longer of this and its schedule's.
+	// Publish fails if the match has already started with a shorter one.
+	Delay time.Duration
 	// OnKeyframeRequest asks the encoder to make its next frame a keyframe. Such
 	// keyframes are at least protocol.MinKeyframeSpacing apart.
 	OnKeyframeRequest func()
@@ -80,13 +83,14 @@ type Publisher struct {
 // Publish obtains a new epoch of match, creating the match if needed, and returns
 // once an origin accepts frames. ctx bounds only this call.
 func (c *Client) Publish(ctx context.Context, match string, options PublishOptions) (*Publisher, error) {
-	if err := options.Config.Validate(); err != nil {
+	delay := protocol.ToMilliseconds(options.Delay)
+	if err := cmp.Or(options.Config.Validate(), protocol.ValidateDelay(delay)); err != nil {
 		return nil, err
 	}
 	p := &Publisher{handler: &publisherHandler{
 		options: options, refresher: newRefresher(), activated: make(chan struct{}, 1), lookups: make(chan struct{}, 1),
 	}}
-	token, err := c.requestGrant(ctx, match, &p.grant)
+	token, err := c.requestGrant(ctx, match, delay, &p.grant)
 	if err != nil {
 		return nil, err
 	}
@@ -119,12 +123,20 @@ func (c *Client) Publish(ctx context.Context, match string, options PublishOptio
 
 // requestGrant fills grant and returns the token that it used. Every attempt has
 // the same request ID, so a retry after a lost response yields the same grant.
-func (c *Client) requestGrant(ctx context.Context, match string, grant *protocol.Grant) (token string, err error) {
+func (c *Client) requestGrant(
+	ctx context.Context, match string, delay protocol.Milliseconds, grant *protocol.Grant,
+) (token string, err error) {
 	action := "publish?request_id=" + cryptorand.Text()
+	if delay > 0 {
+		action += fmt.Sprintf("&%s=%d", protocol.DelayParameter, delay)
+	}
 	err = retryRequest(ctx, retryInterval, func(err error) bool { return !isFinal(err) }, func() (err error) {
 		token, err = c.postAction(ctx, match, action, grant)
 		return err
 	})
+	if err == nil && grant.Delay < delay {
+		err = protocol.Errorf(protocol.CodeUnsupportedVersion, "the cluster has ignored the delay of %v", delay.Duration())
+	}
 	return token, err
 }
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -39,7 +40,7 @@ type firefoxReport struct {
 }
 
 // runFirefox needs no automation protocol, because the page at path runs the steps itself and posts a report.
-func runFirefox(t *testing.T, mux *http.ServeMux, path string) (report firefoxReport) {
+func runFirefox(t *testing.T, mux *http.ServeMux, path string, certificateOverrides ...string) (report firefoxReport) {
 	profile, reports := t.TempDir(), make(chan error, 1)
 	mux.Handle("/", http.FileServer(http.Dir("testdata/browser")))
 	mux.HandleFunc("POST /report", func(_ http.ResponseWriter, request *http.Request) {
@@ -49,6 +50,8 @@ func runFirefox(t *testing.T, mux *http.ServeMux, path string) (report firefoxRe
 	defer server.Close()
 	preferences := fmt.Appendf(nil, firefoxPreferences, server.Listener.Addr().(*net.TCPAddr).Port)
 	testenv.RequireNoError(t, os.WriteFile(filepath.Join(profile, "user.js"), preferences, 0o600))
+	overrides := []byte(strings.Join(certificateOverrides, ""))
+	testenv.RequireNoError(t, os.WriteFile(filepath.Join(profile, "cert_override.txt"), overrides, 0o600))
 	program := testenv.RequireProgram(t, "firefox-esr")
 	command := exec.Command(program, "--headless", "--no-remote", "--profile", profile, server.URL+path)
 	command.Env, command.SysProcAttr = append(os.Environ(), "HOME="+profile), &syscall.SysProcAttr{Setpgid: true}

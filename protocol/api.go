@@ -30,6 +30,8 @@ type Ticket struct {
 	Stale bool `json:"stale,omitempty"`
 	// State is MatchScheduled or MatchInterrupted if the viewer has to wait, and otherwise empty.
 	State MatchState `json:"state,omitempty"`
+	// Delay is that of the MatchInfo. A viewer may wait so long for a live match's first frame.
+	Delay Milliseconds `json:"delay_ms,omitempty"`
 }
 
 // Grant answers POST /v1/matches/{match}/publish.
@@ -46,6 +48,8 @@ type Grant struct {
 	Unrecorded bool `json:"unrecorded,omitempty"`
 	// ID is opaque. It is the grant_id of a request for an OriginList.
 	ID string `json:"id,omitempty"`
+	// Delay is the match's spectator delay.
+	Delay Milliseconds `json:"delay_ms,omitempty"`
 }
 
 // OriginList answers GET /v1/matches/{match}/origins with the current addresses of the match's origins.
@@ -80,6 +84,8 @@ type Schedule struct {
 	StartsAt time.Time `json:"starts_at,omitzero"`
 	// BitrateKbps is what relays reserve for each waiting viewer. The default is 2,500.
 	BitrateKbps int `json:"bitrate_kbps,omitempty"`
+	// Delay is the spectator delay. With nil, that of the replaced schedule stays, so that no oversight removes it.
+	Delay *Milliseconds `json:"delay_ms,omitempty"`
 }
 
 // MatchInfo answers GET /v1/matches/{match}.
@@ -93,6 +99,8 @@ type MatchInfo struct {
 	// Title and StartsAt come from the match's Schedule.
 	Title    string    `json:"title,omitempty"`
 	StartsAt time.Time `json:"starts_at,omitzero"`
+	// Delay is the spectator delay. Without the scope undelayed, the match is live until so long after its end.
+	Delay Milliseconds `json:"delay_ms,omitempty"`
 	// Stalled marks a live match whose encoder has sent no frame for StallTimeout. Another encoder may continue it.
 	Stalled bool `json:"stalled,omitempty"`
 	// Abandoned marks an ended match whose encoder did not return. Unlike other

@@ -3,13 +3,14 @@ package protocol
 import "time"
 
 const (
-	// MinDelay and MaxDelay bound a spectator delay other than 0.
+	// MinDelay is the shortest spectator delay other than 0.
 	MinDelay = time.Second
+	// MaxDelay is the longest spectator delay.
 	MaxDelay = 10 * time.Minute
 
-	// DelayParameter, in a request for a grant, is the least spectator delay in milliseconds.
+	// DelayParameter is the least spectator delay in milliseconds, in a request for a grant.
 	DelayParameter = "delay_ms"
-	// UndelayedParameter, with the value "true", asks for the MatchInfo that the match's publisher may know.
+	// UndelayedParameter with the value "true" asks for the MatchInfo that the match's publisher may know.
 	UndelayedParameter = "undelayed"
 )
 

@@ -25,6 +25,7 @@ type publishCommand struct {
 	FrameRate   float64       `placeholder:"FPS" help:"Replace the timing of --input with this frame rate. Default: its timestamps, or else its declared rate, or else 30."`
 	NoAudio     bool          `help:"Publish --input without its sound."`
 	Duration    time.Duration `help:"End the match after this much video. Default: at the end of a file, or on SIGINT or SIGTERM."`
+	Delay       time.Duration `placeholder:"2m" help:"Least spectator delay, 1s to 10m. A longer one of the match's schedule applies instead."`
 	KeepOpen    bool          `help:"Never end the match, so that another publish can continue it. End it with 'tuvalo end'."`
 	EndAtEOF    bool          `name:"end-at-eof" help:"End the match at the end of a pipe too, even after a crash."`
 	SaveTimeout time.Duration `default:"60s" help:"How long to wait at the end for the remaining frames to be saved."`
@@ -94,10 +95,13 @@ func (c *publishCommand) publishFrames(ctx context.Context, frames source.Source
 	defer clusterClient.Close()
 	session := &publish.Session{
 		Client: clusterClient, Match: c.Match, Source: frames,
-		Options:  client.PublishOptions{OnSaved: log.recordSaved, OnGap: log.recordGap},
+		Options:  client.PublishOptions{Delay: c.Delay, OnSaved: log.recordSaved, OnGap: log.recordGap},
 		Duration: c.Duration, SaveTimeout: c.SaveTimeout, KeepsOpen: c.KeepOpen, EndsAtEOF: c.EndAtEOF,
 		OnEpoch: func(grant protocol.Grant, config *protocol.StreamConfig) {
 			fmt.Printf("publishing match %s, epoch %d: %s\n", c.Match, grant.Epoch, publish.DescribeTracks(config))
+			if grant.Delay > 0 {
+				fmt.Printf("the match has a spectator delay of %v\n", grant.Delay.Duration())
+			}
 		},
 		OnFrame: log.recordFrame, OnWarning: printWarning, OnNotice: func(message string) { fmt.Fprintln(os.Stderr, message) },
 	}

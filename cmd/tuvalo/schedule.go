@@ -15,10 +15,11 @@ func init() {
 
 type scheduleCommand struct {
 	clientFlags
-	Match       string    `required:"" placeholder:"ID" help:"Match to create, or whose schedule to replace."`
-	Title       string    `placeholder:"TEXT" help:"Title that spectators see."`
-	StartsAt    time.Time `placeholder:"TIME" help:"Start that spectators see, such as 2027-03-01T19:00:00Z."`
-	BitrateKbps int       `placeholder:"2500" help:"Bitrate that relays reserve for each waiting viewer."`
+	Match       string         `required:"" placeholder:"ID" help:"Match to create, or whose schedule to replace."`
+	Title       string         `placeholder:"TEXT" help:"Title that spectators see."`
+	StartsAt    time.Time      `placeholder:"TIME" help:"Start that spectators see, such as 2027-03-01T19:00:00Z."`
+	BitrateKbps int            `placeholder:"2500" help:"Bitrate that relays reserve for each waiting viewer."`
+	Delay       *time.Duration `placeholder:"2m" help:"Spectator delay, 1s to 10m, or 0 for none. Default: that of the replaced schedule, or none."`
 }
 
 func (c *scheduleCommand) Run(ctx context.Context) error {
@@ -27,6 +28,9 @@ func (c *scheduleCommand) Run(ctx context.Context) error {
 		return err
 	}
 	schedule := protocol.Schedule{Title: c.Title, StartsAt: c.StartsAt, BitrateKbps: c.BitrateKbps}
+	if c.Delay != nil {
+		schedule.Delay = new(protocol.ToMilliseconds(*c.Delay))
+	}
 	if err := clusterClient.ScheduleMatch(ctx, c.Match, schedule); err != nil {
 		return err
 	}

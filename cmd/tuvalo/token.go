@@ -15,7 +15,7 @@ func init() {
 
 type tokenCommand struct {
 	TokenKey string        `default:"tuvalo-credentials/token.key" help:"Private key from 'tuvalo credentials'."`
-	Scope    []string      `required:"" help:"One or more of watch, replay, publish, metrics and admin."`
+	Scope    []string      `required:"" help:"One or more of watch, replay, publish, metrics, admin and undelayed."`
 	Match    string        `required:"" placeholder:"ID" help:"Match ID, or '*' for all matches and the cluster itself."`
 	Subject  string        `placeholder:"ID" help:"The viewer's ID, by which 'tuvalo revoke' removes the viewer."`
 	Site     string        `placeholder:"NAME" help:"Site whose relays the viewer should use."`

@@ -46,12 +46,13 @@ func (s *server) newHandler(ctx context.Context) http.Handler {
 	serveAppend := func(w http.ResponseWriter, request *http.Request) { s.serveAppend(ctx, w, request) }
 	addRoute("GET "+nodeapi.AppendPath, serveAppend, cluster.RoleOrigin)
 	addRoute("POST "+nodeapi.ReplicasPath, newJSONHandler(s.listReplicas),
-		cluster.RoleCoordinator, cluster.RoleRelay, cluster.RoleArchive)
-	addRoute("POST "+nodeapi.FramesPath, s.serveFrames, cluster.RoleRelay, cluster.RoleArchive)
+		cluster.RoleCoordinator, cluster.RoleRelay, cluster.RoleArchive, cluster.RoleOrigin)
+	addRoute("POST "+nodeapi.FramesPath, s.serveFrames, cluster.RoleRelay, cluster.RoleArchive, cluster.RoleOrigin)
 	addRoute("POST "+nodeapi.DigestsPath, newJSONHandler(s.computeDigests),
-		cluster.RoleCoordinator, cluster.RoleRelay, cluster.RoleArchive)
+		cluster.RoleCoordinator, cluster.RoleRelay, cluster.RoleArchive, cluster.RoleOrigin)
 	addRoute("POST "+nodeapi.ChecksumsPath, newJSONHandler(s.listChecksums),
-		cluster.RoleCoordinator, cluster.RoleRelay, cluster.RoleArchive)
+		cluster.RoleCoordinator, cluster.RoleRelay, cluster.RoleArchive, cluster.RoleOrigin)
+	addRoute("POST "+nodeapi.ArrivalsPath, newJSONHandler(s.listArrivals), cluster.RoleOrigin)
 	addRoute("POST "+nodeapi.RecordsPath, newJSONHandler(s.mergeRecords), cluster.RoleCoordinator)
 	addRoute("POST "+nodeapi.MergePath, newJSONHandler(s.mergeMarkers), cluster.RoleCoordinator)
 	addRoute("POST "+nodeapi.InventoryPath, newJSONHandler(s.listInventory), cluster.RoleCoordinator)
@@ -88,6 +89,10 @@ func (s *server) listReplicas(
 		}
 	}
 	return replicas, err
+}
+
+func (s *server) listArrivals(_ context.Context, query nodeapi.ArrivalsQuery) ([]nodeapi.Arrival, error) {
+	return s.store.ListArrivals(query), nil
 }
 
 func (s *server) mergeRecords(ctx context.Context, matches []cluster.MatchRecord) ([]nodeapi.Replica, error) {

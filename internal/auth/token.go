@@ -27,7 +27,9 @@ const (
 	ScopeReplay  Scope = "replay"
 	ScopePublish Scope = "publish"
 	ScopeMetrics Scope = "metrics"
-	ScopeAdmin   Scope = "admin" // includes every other scope
+	ScopeAdmin   Scope = "admin" // includes every other scope but ScopeUndelayed
+	// ScopeUndelayed permits nothing by itself, and exempts the token's other scopes from a spectator delay.
+	ScopeUndelayed Scope = "undelayed"
 )
 
 // AnyMatch is the match claim of a token for all matches and for the cluster itself.
@@ -39,7 +41,7 @@ const MaxTokenSize = 4096
 const defaultTokenAudience = "tuvalo"
 
 var (
-	allScopes   = []Scope{ScopeWatch, ScopeReplay, ScopePublish, ScopeMetrics, ScopeAdmin}
+	allScopes   = []Scope{ScopeWatch, ScopeReplay, ScopePublish, ScopeMetrics, ScopeAdmin, ScopeUndelayed}
 	tokenParser = jwt.NewParser(jwt.WithValidMethods([]string{"ES256"}), jwt.WithExpirationRequired())
 )
 
@@ -59,6 +61,8 @@ type VerifiedToken struct {
 	// Site is the viewer's site, or empty. It is a preference and restricts nothing.
 	Site    string
 	Subject revocation.SubjectHash
+	// IsUndelayed is true if the token has ScopeUndelayed.
+	IsUndelayed bool
 }
 
 // AuthorizeToken is VerifyToken for an action that any of scopes permits.
@@ -89,6 +93,7 @@ func (s *Security) AuthorizeToken(token, match string, scopes ...Scope) (Verifie
 			return VerifiedToken{}, err
 		}
 	}
+	verified.IsUndelayed = slices.Contains(strings.Fields(claims.Scope), string(ScopeUndelayed))
 	site, _ := claims.Site.(string)
 	if protocol.ValidateSite(site) == nil {
 		verified.Site = site

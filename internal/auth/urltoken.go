@@ -28,6 +28,7 @@ type replayClaims struct {
 	CaptureLimit *jwt.NumericDate `json:"capture_limit,omitempty"`
 	IsFinished   bool             `json:"finished,omitempty"`
 	LastSequence uint32           `json:"last_sequence,omitempty"`
+	IsUndelayed  bool             `json:"undelayed,omitempty"`
 }
 
 // SignURLToken returns the part of a URL that permits replaying one incarnation of a match.
@@ -40,6 +41,8 @@ func (s *Security) SignURLToken(
 	claims.Match, claims.Incarnation, claims.ReplicaSet = match.Match, match.Incarnation, match.ReplicaSet
 	claims.Ledgers = cluster.LedgerSet{}
 	claims.Subject, claims.ExpiresAt = string(token.Subject), jwt.NewNumericDate(expiresAt)
+	// Spectators learn of the end only once every frame is released.
+	claims.IsUndelayed = match.Key().GetDelay() > 0 && (token.IsUndelayed || match.IsFinished() && !match.IsEndWithheld())
 	captureLimit := token.ExpiresAt.Add(captureGrace).Truncate(capturePeriod)
 	if match.IsFinished() {
 		claims.IsFinished, claims.Epoch, claims.LastSequence = true, match.Epoch, match.LastSequence
@@ -58,6 +61,8 @@ type URLToken struct {
 	// CaptureLimit, unless zero, is the time after which captured frames are not permitted.
 	CaptureLimit time.Time
 	Subject      revocation.SubjectHash
+	// IsUndelayed is true if the match has a spectator delay that does not apply to the URL.
+	IsUndelayed bool
 }
 
 // GetURLTokenMatch returns the match for which a coordinator signed urlToken. It ignores the expiry,
@@ -85,6 +90,7 @@ func (s *Security) VerifyURLToken(urlToken string, now time.Time) (URLToken, err
 	if err := s.CheckSubject(verified.Subject); err != nil {
 		return URLToken{}, err
 	}
+	verified.IsUndelayed = claims.IsUndelayed
 	verified.Match = cluster.MatchRecord{
 		Assignment:   claims.Assignment,
 		State:        protocol.MatchLive,

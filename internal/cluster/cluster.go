@@ -118,7 +118,7 @@ func (m *MatchRecord) IsKept() bool { return m.KeepVersion%2 == 1 }
 func (m *MatchRecord) Describe() protocol.MatchInfo {
 	info := protocol.MatchInfo{
 		Match: m.Match, State: m.State, Abandoned: m.Abandoned, Epoch: m.Epoch, Title: m.Title,
-		StartsAt: m.StartsAt, StartedAt: m.StartedAt, EndedAt: m.EndedAt,
+		StartsAt: m.StartsAt, StartedAt: m.StartedAt, EndedAt: m.EndedAt, Delay: m.GetDelay(),
 		Kept: m.IsKept() && m.State != protocol.MatchDeleted, Stale: m.IsDeletionImported,
 	}
 	if m.State == protocol.MatchEnded {

@@ -257,6 +257,7 @@ func (s *server) run(ctx context.Context) error {
 	tasks.Go(func() { sweeper.run(ctx) })
 	tasks.Go(func() { repeatTask(ctx, sweepInterval, s.recordArchivedEnds) })
 	tasks.Go(func() { repeatTask(ctx, sweepInterval, s.completeForcedEnds) })
+	tasks.Go(func() { repeatTask(ctx, releaseInterval, (&endReleaser{server: s}).releaseDueEnds) })
 	if s.webhooks != nil {
 		tasks.Go(func() { s.webhooks.Run(ctx, s.runtime.Metrics) })
 	}

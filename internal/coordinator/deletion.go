@@ -36,10 +36,10 @@ func (s *server) deleteMatch(ctx context.Context, id string, condition precondit
 	}
 }
 
-// expireMatch returns store.ErrConflict if the record has changed since retention chose it.
+// expireMatch returns store.ErrConflict if the record has changed since retention chose it, or if a deletion would reveal the end.
 func (s *server) expireMatch(ctx context.Context, expiry replication.Expiry) error {
 	matches, err := s.store.FindMatches(ctx, expiry.Key)
-	if err != nil || matches[0].Revision != expiry.Revision {
+	if err != nil || matches[0].Revision != expiry.Revision || matches[0].IsEndWithheld() {
 		return cmp.Or(err, store.ErrConflict)
 	}
 	return s.deleteIdleMatch(ctx, matches[0])

@@ -38,7 +38,7 @@ func (s *server) signRoute(assignment cluster.Assignment) (string, error) {
 
 func (s *server) issueTicket(ctx context.Context, request joins.TicketRequest) (protocol.Ticket, error) {
 	record, err := s.findMatch(ctx, request.Match, func(record *cluster.MatchRecord) error {
-		_, err := request.CheckWatchable(&snapshot.Match{MatchInfo: record.Describe(), Incarnation: record.Key()})
+		_, err := request.CheckWatchable(&snapshot.Match{MatchInfo: new(record.HideUnreleased()).Describe(), Incarnation: record.Key()})
 		return err
 	})
 	if err != nil {
@@ -97,14 +97,14 @@ func (s *server) describeMatch(record cluster.MatchRecord) protocol.MatchInfo {
 	return info
 }
 
-func (s *server) listCachedMatches(request joins.ListRequest) (protocol.MatchList, error) {
+func (s *server) listCachedMatches(request joins.ListRequest, token auth.VerifiedToken) (protocol.MatchList, error) {
 	if !s.store.IsLoaded() {
 		return protocol.MatchList{}, store.ErrNoQuorum
 	}
 	isStale := !s.store.IsCacheCurrent()
-	matches := s.store.ListMatches(request.State)
+	matches := s.listCachedViews(request.State, token)
 	list := request.SelectPage(len(matches), func(index int) protocol.MatchInfo {
-		info := s.describeMatch(matches[index].Record.MatchRecord)
+		info := s.describeView(&matches[index].Record.MatchRecord, token)
 		info.Stale = isStale
 		return info
 	})
@@ -114,7 +114,9 @@ func (s *server) listCachedMatches(request joins.ListRequest) (protocol.MatchLis
 
 // listStoredMatches reads pages of growing size. It returns fewer than limit
 // matches before the last page if a page of scanPageSize records did not fill the list.
-func (s *server) listStoredMatches(ctx context.Context, after string, limit int, states ...protocol.MatchState) (protocol.MatchList, error) {
+func (s *server) listStoredMatches(
+	ctx context.Context, token auth.VerifiedToken, after string, limit int, states ...protocol.MatchState,
+) (protocol.MatchList, error) {
 	list := protocol.MatchList{Matches: []protocol.MatchInfo{}, Next: after}
 	for pageSize := limit; ; pageSize = min(4*pageSize, scanPageSize) {
 		matches, next, err := s.store.ScanMatches(ctx, list.Next, pageSize)
@@ -125,14 +127,15 @@ func (s *server) listStoredMatches(ctx context.Context, after string, limit int,
 			if !match.IsConfirmed() {
 				continue
 			}
-			if isInterrupted := match.Abandoned && slices.Contains(states, protocol.MatchInterrupted); !isInterrupted && !slices.Contains(states, match.State) {
+			view := selectView(&match.MatchRecord, token)
+			if isInterrupted := view.Abandoned && slices.Contains(states, protocol.MatchInterrupted); !isInterrupted && !slices.Contains(states, view.State) {
 				continue
 			}
 			if len(list.Matches) == limit {
 				list.Next = list.Matches[limit-1].Match
 				return list, nil
 			}
-			list.Matches = append(list.Matches, s.describeMatch(match.MatchRecord))
+			list.Matches = append(list.Matches, s.describeView(&match.MatchRecord, token))
 		}
 		if list.Next = next; next == "" || len(list.Matches) == limit || pageSize == scanPageSize {
 			return list, nil

@@ -30,6 +30,8 @@ type variantKey struct {
 	match      cluster.MatchKey
 	epoch      uint32
 	isFinished bool
+	// isHidden is true for the spectators of a match with cluster.MatchRecord.IsWithholding.
+	isHidden bool
 }
 
 // newPlaylistResponder lists each URL of a ticket as a variant stream of RFC 8216. Their
@@ -40,10 +42,14 @@ func (s *server) newPlaylistResponder() replayResponder {
 	})
 	return func(w http.ResponseWriter, request *http.Request, issued issuedReplay) error {
 		match := &issued.match
+		describe, isHidden := s.describeVariant, match.IsWithholding() && !getVerifiedToken(request).IsUndelayed
+		if isHidden {
+			describe = s.describeHiddenVariant
+		}
 		load := otter.LoaderFunc[variantKey, variant](func(ctx context.Context, _ variantKey) (variant, error) {
-			return s.describeVariant(context.WithoutCancel(ctx), match) // other requests may share the result
+			return describe(context.WithoutCancel(ctx), match) // other requests may share the result
 		})
-		described, err := variants.Get(request.Context(), variantKey{match.Key(), match.Epoch, match.IsFinished()}, load)
+		described, err := variants.Get(request.Context(), variantKey{match.Key(), match.Epoch, match.IsFinished(), isHidden}, load)
 		if err != nil {
 			return err
 		}
@@ -78,6 +84,20 @@ func (s *server) describeVariant(ctx context.Context, match *cluster.MatchRecord
 	}
 	return variant{}, protocol.Errorf(protocol.CodeUnavailable,
 		"no archive node that answers has a frame of match %q yet", match.Match)
+}
+
+// describeHiddenVariant uses only the configurations of the released epochs. Measurements would include later frames.
+func (s *server) describeHiddenVariant(ctx context.Context, match *cluster.MatchRecord) (variant, error) {
+	replicas := s.archiveClient.QueryRecording(ctx, match).Replicas
+	union, lastEpoch := nodeapi.MergeSummaries(replicas), nodeapi.FindReleased(replicas).Epoch
+	union.Epochs = slices.DeleteFunc(union.Epochs, func(epoch record.EpochSummary) bool {
+		return epoch.Epoch > lastEpoch || epoch.Descriptor == nil
+	})
+	if len(union.Epochs) == 0 {
+		return variant{}, protocol.Errorf(protocol.CodeUnavailable,
+			"match %q has a delay of %v, and no frame is known to be released yet", match.Match, match.Key().GetDelay())
+	}
+	return formatVariant(&union, nodeapi.Variant{Peak: int64(cmp.Or(match.ScheduledKbps, defaultScheduledKbps)) * 1000}, false), nil
 }
 
 // formatVariant declares at least the encoder's bitrate until the match is finished,

@@ -57,12 +57,7 @@ func (s *server) newPublicHandler() http.Handler {
 		mux.Handle(endpoint.Pattern, s.publicServer.Deprioritize(s.requireScope(handler, endpoint.Scopes...)))
 	}
 	handleViewers(joins.ListEndpoint, s.handleListMatches)
-	handleViewers(joins.MatchEndpoint, func(request *http.Request, match string) (any, error) {
-		record, err := s.findCurrentMatch(request.Context(), match, acceptRecord)
-		info := s.describeMatch(record.MatchRecord)
-		info.Stale = info.Stale || record.IsStale
-		return addStaleHeader(info, record.IsStale), err
-	})
+	handleViewers(joins.MatchEndpoint, s.handleGetMatch)
 	handleViewers(joins.TicketEndpoint, func(request *http.Request, _ string) (any, error) {
 		ticketRequest, err := joins.ParseTicketRequest(request, getVerifiedToken(request))
 		if err != nil {
@@ -142,14 +137,15 @@ func (s *server) handleListMatches(request *http.Request, _ string) (any, error)
 	if err != nil {
 		return nil, err
 	}
+	token := getVerifiedToken(request)
 	switch state, after, limit := list.State, list.After, list.Limit; state {
 	case protocol.MatchLive, protocol.MatchScheduled:
-		page, err := s.listCachedMatches(list)
+		page, err := s.listCachedMatches(list, token)
 		return addStaleHeader(page, page.Stale), err
 	case protocol.MatchInterrupted, protocol.MatchEnded, protocol.MatchDeleted:
-		return s.listStoredMatches(request.Context(), after, limit, state)
+		return s.listStoredMatches(request.Context(), token, after, limit, state)
 	case "all":
-		return s.listStoredMatches(request.Context(), after, limit, protocol.MatchLive, protocol.MatchEnded)
+		return s.listStoredMatches(request.Context(), token, after, limit, protocol.MatchLive, protocol.MatchEnded)
 	default:
 		return nil, protocol.Errorf(protocol.CodeBadRequest, "state %.40q must be scheduled, live, interrupted, ended, deleted or all", state)
 	}
@@ -163,7 +159,11 @@ func (s *server) handlePublish(request *http.Request, match string) (any, error)
 	if !utf8.ValidString(requestID) { // the record's JSON would alter it, and this form is longer than any other ID
 		requestID = fmt.Sprintf("sha256:%x", sha256.Sum256([]byte(requestID)))
 	}
-	return s.issueGrant(request.Context(), match, requestID, getPrecondition(request), getVerifiedToken(request))
+	delay, err := parseDelay(request)
+	if err != nil {
+		return nil, err
+	}
+	return s.issueGrant(request.Context(), match, requestID, delay, getPrecondition(request), getVerifiedToken(request))
 }
 
 func (s *server) handleDeleteMatch(w http.ResponseWriter, request *http.Request) {

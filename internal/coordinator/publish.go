@@ -32,8 +32,10 @@ const (
 	selectorLifetime = time.Second
 )
 
-// issueGrant starts match id, or its next epoch. Repeating requestID returns the same grant.
-func (s *server) issueGrant(ctx context.Context, id, requestID string, condition precondition, token auth.VerifiedToken) (protocol.Grant, error) {
+// issueGrant starts match id, or its next epoch, with at least the spectator delay. Repeating requestID returns the same grant.
+func (s *server) issueGrant(
+	ctx context.Context, id, requestID string, delay protocol.Milliseconds, condition precondition, token auth.VerifiedToken,
+) (protocol.Grant, error) {
 	select {
 	case s.grantSlots <- struct{}{}:
 		defer func() { <-s.grantSlots }()
@@ -41,7 +43,7 @@ func (s *server) issueGrant(ctx context.Context, id, requestID string, condition
 		return protocol.Grant{}, protocol.Errorf(protocol.CodeOverloaded, "%d publish requests are already in progress", maxConcurrentGrants)
 	}
 	s.recordTokenUse(cluster.RoleOrigin, token)
-	match, err := s.acquireEpoch(ctx, id, requestID, token.KeyID, condition)
+	match, err := s.acquireEpoch(ctx, id, requestID, token.KeyID, delay, condition)
 	if err != nil {
 		return protocol.Grant{}, err
 	}
@@ -57,10 +59,13 @@ func (s *server) issueGrant(ctx context.Context, id, requestID string, condition
 	return protocol.Grant{
 		Match: id, Epoch: match.Epoch, TimestampBase: match.TimestampBase, Signed: signed, Unrecorded: len(match.Archives) == 0,
 		ID: formatGrantID(match.Assignment), Origins: s.nodes.Load().listEndpoints(match.Origins, protocol.PublishPath),
+		Delay: match.GetDelay(),
 	}, nil
 }
 
-func (s *server) acquireEpoch(ctx context.Context, id, requestID, keyID string, condition precondition) (store.Match, error) {
+func (s *server) acquireEpoch(
+	ctx context.Context, id, requestID, keyID string, delay protocol.Milliseconds, condition precondition,
+) (store.Match, error) {
 	var firstEpoch uint32
 	for attempt := 0; ; attempt++ {
 		table := s.nodes.Load() // before the read, which an import could follow
@@ -75,12 +80,16 @@ func (s *server) acquireEpoch(ctx context.Context, id, requestID, keyID string, 
 			err = lookup.Doubt // the import may yet show that the schedule was played
 		case match.Revision == 0 || match.State == protocol.MatchScheduled:
 			match.Match, match.Incarnation, match.RequestID = id, table.chooseStartKey(lookup), requestID
+			match.ScheduledDelay = max(match.ScheduledDelay, delay)
 			match, err = s.startMatch(ctx, match, keyID)
 		case match.Ending || match.EndRequested:
 			err = protocol.Errorf(protocol.CodeMatchEnded, "match %q is ending; publish under a new match ID", id)
 		case !isPublishable(&match):
 			err = cmp.Or(lookup.Doubt, protocol.Errorf(protocol.CodeMatchEnded,
 				"match %q is %s; publish under a new match ID", id, match.State))
+		case match.GetDelay() < delay:
+			err = protocol.Errorf(protocol.CodeBadRequest, "match %q has started with a delay of %v, which cannot change to %v",
+				id, match.GetDelay().Duration(), delay.Duration())
 		case requestID != "" && requestID == match.RequestID && !match.Abandoned:
 			match, err = s.repeatGrant(ctx, match, keyID)
 		case match.Epoch != firstEpoch:
@@ -136,6 +145,10 @@ func (s *server) startMatch(ctx context.Context, match store.Match, keyID string
 	if match.Incarnation == "" {
 		match.Incarnation = cluster.NewMatchKey(match.Match, match.StartedAt)
 	}
+	if match.ScheduledDelay > 0 { // relays admit viewers long before they know the encoder's bitrate
+		match.ScheduledKbps = cmp.Or(match.ScheduledKbps, defaultScheduledKbps)
+	}
+	match.Incarnation, match.ScheduledDelay = match.Incarnation.WithDelay(match.ScheduledDelay), 0
 	// The relays of waiting viewers already subscribe to a scheduled match's origins.
 	kept := slices.DeleteFunc(match.Origins, func(id string) bool {
 		return !slices.ContainsFunc(origins, func(origin cluster.NodeStatus) bool {

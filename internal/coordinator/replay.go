@@ -70,6 +70,7 @@ func (s *server) newReplayHandler(respond replayResponder) http.Handler {
 		match, err := s.findCurrentMatch(request.Context(), id, (*cluster.MatchRecord).CheckRecorded)
 		var site string
 		if err == nil {
+			match.MatchRecord = selectView(&match.MatchRecord, getVerifiedToken(request))
 			site, err = joins.ParseSite(request, getVerifiedToken(request))
 		}
 		if err == nil {

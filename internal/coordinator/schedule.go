@@ -49,13 +49,18 @@ func (s *server) handleSchedule(request *http.Request, id string) (any, error) {
 			return nil, err
 		}
 		match.Title, match.StartsAt, match.ScheduledKbps = schedule.Title, schedule.StartsAt, cmp.Or(schedule.BitrateKbps, defaultScheduledKbps)
+		if schedule.Delay != nil {
+			match.ScheduledDelay = *schedule.Delay
+		}
 		if match.Revision == 0 {
 			match, err = s.store.CreateSchedule(request.Context(), match, maxScheduledMatches)
 		} else {
 			match, err = s.store.PutMatch(request.Context(), match)
 		}
-		if err == nil { // scheduling needs no archive node, and the catalog repeats a failed copy
-			_ = s.catalog.StoreSchedule(request.Context(), match.MatchRecord)
+		if err == nil { // the catalog repeats a failed copy, but a loss of etcd must not remove a confirmed delay
+			if copyError := s.catalog.StoreSchedule(request.Context(), match.MatchRecord); match.ScheduledDelay > 0 {
+				err = copyError
+			}
 		}
 		if !errors.Is(err, store.ErrConflict) {
 			return s.describeMatch(match.MatchRecord), err
@@ -70,7 +75,7 @@ func (s *strictSchedule) UnmarshalJSON(body []byte) error {
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode((*protocol.Schedule)(s)); err != nil {
-		return fmt.Errorf("%w; the fields are title, starts_at and bitrate_kbps", err)
+		return fmt.Errorf("%w; the fields are title, starts_at, bitrate_kbps and delay_ms", err)
 	}
 	return nil
 }
@@ -85,6 +90,8 @@ func readSchedule(request *http.Request) (schedule protocol.Schedule, err error)
 		err = protocol.Errorf(protocol.CodeBadRequest, "title %.40q must have at most %d characters, and no control character", schedule.Title, maxTitleLength)
 	case schedule.BitrateKbps < 0 || schedule.BitrateKbps > protocol.MaxBitrateKbps:
 		err = protocol.Errorf(protocol.CodeBadRequest, "bitrate_kbps %d must be between 0 and %d", schedule.BitrateKbps, protocol.MaxBitrateKbps)
+	case schedule.Delay != nil:
+		err = protocol.ValidateDelay(*schedule.Delay)
 	}
 	return schedule, err
 }

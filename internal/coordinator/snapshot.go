@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/joins/snapshot"
@@ -41,10 +42,16 @@ func (t *nodeTable) describeRelays(now time.Duration, tokenKeys []string) snapsh
 	return described
 }
 
-func (s *server) describeSignedMatch(record cluster.MatchRecord) (snapshot.Match, error) {
-	route, err := s.signRoute(record.Assignment)
+// describeSignedMatch returns what every viewer may know. A relay tells casters the end of their stream.
+func (s *server) describeSignedMatch(record cluster.MatchRecord) (_ snapshot.Match, err error) {
+	var route string
+	if record.IsWithholding() {
+		route, err = s.security.SignAssignment(auth.PurposeRoute, record.HideUnreleased().Assignment)
+	} else {
+		route, err = s.signRoute(record.Assignment)
+	}
 	return snapshot.Match{
-		MatchInfo: s.describeMatch(record), Incarnation: record.Key().StreamKey(), Route: route,
+		MatchInfo: s.describeView(&record, auth.VerifiedToken{}), Incarnation: record.Key().StreamKey(), Route: route,
 		OriginSites: s.nodes.Load().listOriginSites(record.Assignment),
 	}, err
 }
@@ -80,7 +87,7 @@ func (s *server) publishSnapshot(ctx context.Context) {
 
 func (s *server) buildSnapshot(ctx context.Context, table *nodeTable) (*snapshot.Snapshot, error) {
 	records := map[string]cluster.MatchRecord{}
-	for _, cached := range s.store.ListCachedMatches() {
+	for _, cached := range slices.Concat(s.store.ListCachedMatches(), s.listWithheldEnds()) {
 		records[cached.Record.Match] = cached.Record.MatchRecord
 	}
 	// Interrupted matches are not cached, because only retention limits their number. Those with viewers matter.

@@ -100,3 +100,8 @@ func (r ListRequest) SelectPage(matchCount int, getMatch func(index int) protoco
 	}
 	return list
 }
+
+// AsksForUndelayed reports whether request has protocol.UndelayedParameter.
+func AsksForUndelayed(request *http.Request) bool {
+	return request.URL.Query().Get(protocol.UndelayedParameter) == "true"
+}

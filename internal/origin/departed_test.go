@@ -65,7 +65,7 @@ func TestBitrateFallsOnceACoordinatorConfirmsThatASilentRelayHasDeparted(t *test
 	}, fanout.Config{}, lingerPeriod, o.createMatch))(t)
 	defer o.Engine.Close()
 
-	m, peer := o.acquireMatch("final"), new(bitratePeer)
+	m, peer := o.acquireMatch(&cluster.Assignment{Match: "final"}), new(bitratePeer)
 	weak := protocol.Audience{Relay: "weak", ViewerCount: 480, StrugglingCount: 480, StrugglingRateKbps: 1500}
 	m.withState(func(now time.Duration, state *ingest.Match) {
 		publish := &protocol.Publish{Config: protocol.StreamConfig{BitrateKbps: 2500}}

@@ -58,16 +58,25 @@ func (o *origin) runEncoder(ctx context.Context, peer *encoderPeer) error {
 	if err != nil {
 		return err
 	}
-	reserved, err := o.capacity.admitConnection(publish.Starting && peer.assignment.Epoch == 1, &publish.Config)
+	isNewMatch := publish.Starting && peer.assignment.Epoch == 1
+	reserved, err := o.capacity.admitConnection(isNewMatch, &publish.Config)
 	if err != nil {
 		return err
 	}
 	defer reserved.releaseConnection()
 	peer.key = peer.assignment.Key()
-	m := o.acquireMatch(peer.key)
+	m := o.acquireMatch(&peer.assignment)
 	peer.match = m
 	var encoder *ingest.Encoder
 	m.withState(func(now time.Duration, state *ingest.Match) {
+		if line := m.streams.line; line != nil {
+			// A running match is admitted anyway, because the archive has the frames that do not fit.
+			if err = line.Reserve(&publish.Config); err != nil && isNewMatch {
+				return
+			}
+			peer.liveConfig = new(publish.Config)
+			peer.liveConfig.Broadcast = peer.key.BroadcastSuffix()
+		}
 		encoder, err = state.Connect(now, peer, peer.assignment, publish)
 	})
 	if err != nil {

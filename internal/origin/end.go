@@ -80,8 +80,8 @@ func (p *encoderPeer) commitEnd(ctx context.Context, writer *replicator.Writer, 
 		}
 	}
 	p.origin.ends.markAnnounced(p.key, last, end)
-	p.match.stream.End(end)
-	if err := waitForSubscribersToLeave(ctx, p.match.stream); err != nil || writer != nil {
+	p.match.withState(func(time.Duration, *ingest.Match) { p.match.streams.announceEnd(end) })
+	if err := waitForSubscribersToLeave(ctx, p.match); err != nil || writer != nil {
 		return err
 	}
 	select {

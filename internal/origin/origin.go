@@ -3,6 +3,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/topology"
@@ -21,6 +23,7 @@ import (
 	"tuvalo.example/spectator/internal/node"
 	"tuvalo.example/spectator/internal/node/admission"
 	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/origin/delay"
 	"tuvalo.example/spectator/internal/origin/ingest"
 	"tuvalo.example/spectator/internal/origin/replicator"
 	"tuvalo.example/spectator/internal/stream/fanout"
@@ -34,6 +37,8 @@ const (
 	lingerPeriod = 10 * time.Second
 	// unsavedMemoryShare is the part of the memory for frames that wait for the archive.
 	unsavedMemoryShare = 0.4
+	// delayMemoryShare of 4 GiB holds 12 matches of 2.5 Mbit/s with a spectator delay of 2 minutes.
+	delayMemoryShare = 0.15
 )
 
 // Config holds the origin's own flags.
@@ -41,7 +46,8 @@ type Config struct {
 	Fanout fanout.Config `embed:""`
 	// MaxMatches is off because CPU limits matches without it. Set it where the network or
 	// the memory for unsaved frames is scarcer. See journal/origin-admission.md.
-	MaxMatches int `help:"Matches received at which new ones are refused. With 0, only CPU limits them."`
+	MaxMatches     int    `help:"Matches received at which new ones are refused. With 0, only CPU limits them."`
+	DelayMemoryMiB uint32 `name:"delay-memory-mib" help:"Memory in MiB for the frames of delayed matches (default: 15% of the node's memory)." placeholder:"N"`
 }
 
 type origin struct {
@@ -51,6 +57,7 @@ type origin struct {
 	replicator  *replicator.Replicator
 	commands    *prometheus.CounterVec
 	ends        *endReporter
+	delayConfig delay.Config
 	// mergesSaved is true while more than maxUnmergedEncoderCount encoders are active.
 	mergesSaved atomic.Bool
 	fences      fenceTable
@@ -78,6 +85,14 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err err
 		BudgetBytes: node.GetMemoryBudget(unsavedMemoryShare),
 	})
 	defer o.replicator.Close()
+	o.delayConfig = delay.Config{
+		Budget:  delay.NewBudget(cmp.Or(int64(config.DelayMemoryMiB)<<20, node.GetMemoryBudget(delayMemoryShare))),
+		Archive: nodeapi.NewClient(o.Membership.View, o.Security.InternalClientTLS(cluster.RoleArchive)), Logger: o.Logger,
+	}
+	defer o.delayConfig.Archive.Close()
+	promauto.With(o.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tuvalo_origin_delay_reserved_bytes", Help: "Memory reserved for the frames of delayed matches.",
+	}, func() float64 { return float64(o.delayConfig.Budget.GetReservedBytes()) })
 	o.commands = promauto.With(o.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "tuvalo_origin_encoder_commands_total", Help: "Keyframe and bitrate commands sent to encoders.",
 	}, []string{"command"})
@@ -119,6 +134,9 @@ func (o *origin) tickMatches(draining bool) (activeCount int) {
 			if state.Tick(now); state.IsActive() {
 				activeCount++
 			}
+			if m.streams.line != nil && !state.HasEncoder() {
+				m.streams.line.TrimReservation()
+			}
 			if relays := state.PollSilentRelays(now); len(relays) > 0 {
 				go o.checkSilentRelays(m, m.key.Name(), relays)
 			}
@@ -148,43 +166,56 @@ func (o *origin) admitSubscriber(subscribe *protocol.Subscribe, accept *protocol
 		return nil, err
 	}
 	o.fences.addEpoch(assignment.Key(), assignment.Epoch)
-	m := o.acquireMatch(assignment.Key())
+	m := o.acquireMatch(&assignment)
+	stream := m.streams.spectators
 	m.withState(func(now time.Duration, state *ingest.Match) {
+		// Casters of a schedule get their own stream, because it may start with a delay.
+		if subscribe.Undelayed && (m.streams.line != nil || assignment.Epoch == 0 && m.key == m.key.StreamKey()) {
+			o.openCasterStream(m)
+			stream = m.streams.casters
+		}
 		state.ObserveEpoch(assignment.Epoch)
 		accept.Encoder = new(state.GetEncoderStatus(now))
 		end := o.ends.getEnd(assignment.Key())
 		accept.Encoder.EndedEpoch, accept.Encoder.EndedSequence, accept.Encoder.Instance = end.last.Epoch, end.last.Sequence, o.Membership.Instance()
 		// The stream may be newer than the End, of which no coordinator can tell a relay.
 		if end.announced != nil && accept.Encoder.Epoch <= end.last.Epoch {
-			m.stream.End(*end.announced)
+			m.streams.announceEnd(*end.announced)
 		}
 	})
-	if err := topology.CheckFeedLimit(subscribe, m.stream.SubscriberCount()); err != nil {
+	if err := topology.CheckFeedLimit(subscribe, stream.SubscriberCount()); err != nil {
 		return nil, err
 	}
-	return m.stream, nil
+	return stream, nil
 }
 
-// match joins one match's ingest state to its local stream.
+// match joins one match's ingest state to its local streams.
 type match struct {
-	stream *fanout.Stream
 	// verifiedEpoch is the latest epoch that the coordinators confirmed to verifyEpoch.
 	verifiedEpoch atomic.Uint32
 
-	mutex sync.Mutex
-	state *ingest.Match // guarded by mutex
+	mutex   sync.Mutex
+	state   *ingest.Match // guarded by mutex
+	streams streamSet     // guarded by mutex
 	// writer is that of the active encoder, if any. Guarded by mutex.
 	writer *replicator.Writer
 	// key changes once, from that of a schedule to that of its broadcast. Guarded by mutex.
 	key cluster.MatchKey
 }
 
-// acquireMatch is AcquireMatch, and applies the fence of key.
-func (o *origin) acquireMatch(key cluster.MatchKey) *match {
+// acquireMatch is AcquireMatch, and applies the fence and the spectator delay of the assignment's key.
+func (o *origin) acquireMatch(assignment *cluster.Assignment) *match {
+	key := assignment.Key()
 	m := o.AcquireMatch(key)
 	m.withState(func(_ time.Duration, state *ingest.Match) {
 		if key != key.StreamKey() {
 			m.key = key
+		}
+		if key.GetDelay() > 0 {
+			if o.openCasterStream(m); m.streams.line == nil {
+				m.streams.line = delay.NewLine(o.delayConfig, key, m.streams.spectators)
+			}
+			m.streams.line.AddReplicaSet(assignment.ReplicaSet)
 		}
 		fencedEpoch, _ := o.fences.getEpoch(key)
 		state.ObserveEpoch(fencedEpoch)
@@ -194,15 +225,8 @@ func (o *origin) acquireMatch(key cluster.MatchKey) *match {
 
 func (o *origin) createMatch(key cluster.MatchKey) *match {
 	m := &match{key: key}
-	m.stream = o.Engine.NewStream(key.Name(), fanout.StreamHooks{
-		OnKeyframeRequest: func(after protocol.FrameID, urgent bool) {
-			m.withState(func(now time.Duration, state *ingest.Match) { state.RequestKeyframe(now, after, urgent) })
-		},
-		OnReport: func(subscriberID uint64, report *protocol.Report) {
-			m.withState(func(now time.Duration, state *ingest.Match) { state.HandleReport(now, subscriberID, report) })
-		},
-	})
-	m.state = ingest.NewMatch(o.Self.ID, m.stream)
+	m.streams.spectators = o.newStream(m, false)
+	m.state = ingest.NewMatch(o.Self.ID, &m.streams)
 	return m
 }
 
@@ -213,9 +237,15 @@ func (m *match) withState(action func(now time.Duration, state *ingest.Match)) {
 	action(clock.Now(), m.state)
 }
 
-func (m *match) IsInUse() (hasEncoder bool) {
-	m.withState(func(_ time.Duration, state *ingest.Match) { hasEncoder = state.HasEncoder() })
-	return hasEncoder || m.stream.SubscriberCount() > 0
+func (m *match) IsInUse() (isInUse bool) {
+	m.withState(func(_ time.Duration, state *ingest.Match) { isInUse = state.HasEncoder() || m.streams.isInUse() })
+	return isInUse
+}
+
+// SubscriberCount omits the subscribers that get the End only after a spectator delay.
+func (m *match) SubscriberCount() (count int) {
+	m.withState(func(time.Duration, *ingest.Match) { count = m.streams.countUndelayedSubscribers() })
+	return count
 }
 
 func (m *match) GetLoad() cluster.MatchLoad {
@@ -230,4 +260,6 @@ func (m *match) GetLoad() cluster.MatchLoad {
 	return load
 }
 
-func (m *match) Close() { m.stream.Close() }
+func (m *match) Close() {
+	m.withState(func(time.Duration, *ingest.Match) { m.streams.close() })
+}

@@ -39,6 +39,8 @@ type encoderPeer struct {
 	config       protocol.StreamConfig
 	output       encoderOutput
 	usesBackfill bool
+	// liveConfig is config as subscribers get it. It is nil unless the match has a spectator delay.
+	liveConfig *protocol.StreamConfig
 
 	// Guarded by the match's mutex. writer is nil while nothing is being saved.
 	writer        *replicator.Writer
@@ -157,6 +159,9 @@ func (p *encoderPeer) updateReplicaSet(learned cluster.ReplicaSet) {
 	}
 	p.assignment.ReplicaSet = set
 	p.origin.replicaSets.addAssignment(&p.assignment)
+	if p.liveConfig != nil {
+		p.match.streams.line.AddReplicaSet(set)
+	}
 	if p.writer != nil {
 		p.writer.MergeReplicaSet(set)
 	} else if p.isActive && p.cancelFinish == nil {
@@ -184,7 +189,11 @@ func (p *encoderPeer) openWriter() {
 	}
 }
 
+// SaveFrame also feeds the delay line, which shares the payload and so gets backfilled frames too.
 func (p *encoderPeer) SaveFrame(frame *protocol.Frame) {
+	if p.liveConfig != nil {
+		p.match.streams.line.AddFrame(frame, p.liveConfig)
+	}
 	switch {
 	case p.writer == nil:
 	case p.usesBackfill:

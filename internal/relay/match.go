@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"tuvalo.example/spectator/internal/auth"
@@ -13,6 +14,9 @@ import (
 	"tuvalo.example/spectator/internal/stream/fanout"
 	"tuvalo.example/spectator/protocol"
 )
+
+// casterPrefix precedes the key of a match's second stream, which has no spectator delay. No match ID has a slash.
+const casterPrefix = "undelayed/"
 
 // match joins one match's upstream to its local stream.
 type match struct {
@@ -32,8 +36,9 @@ type match struct {
 
 func (r *relay) createMatch(key cluster.MatchKey) *match {
 	parentTLS := r.Security.InternalClientTLS(cluster.RoleOrigin, cluster.RoleRelay)
-	m := &match{id: key.Name(), relay: r, driver: transport.NewDriver(parentTLS)}
-	m.stream = r.Engine.NewStream(m.id, fanout.StreamHooks{
+	id, isUndelayed := strings.CutPrefix(key.Name(), casterPrefix)
+	m := &match{id: id, relay: r, driver: transport.NewDriver(parentTLS)}
+	m.stream = r.Engine.NewStream(key.Name(), fanout.StreamHooks{
 		OnKeyframeRequest: func(after protocol.FrameID, urgent bool) {
 			m.driver.Do(func(now time.Duration) { m.upstream.RequestKeyframe(now, after, urgent) })
 		},
@@ -42,6 +47,7 @@ func (r *relay) createMatch(key cluster.MatchKey) *match {
 		},
 	})
 	m.upstream = upstream.New(clock.Now(), r.Self.ID, rand.Uint64(), m.driver, m.stream)
+	m.upstream.IsUndelayed = isUndelayed
 	m.driver.Start(m.upstream)
 	return m
 }
@@ -102,6 +108,9 @@ func (m *match) lookUp(ctx context.Context, startedAt time.Duration) {
 func (m *match) GetLoad() cluster.MatchLoad {
 	load := cluster.MatchLoad{Match: m.id, ViewerCount: m.stream.Audience().ViewerCount, Viewing: m.stream.GetViewing()}
 	m.driver.Do(func(time.Duration) {
+		if m.upstream.IsUndelayed { // or the match's viewer count would fall when its casters see the end
+			load.ViewerCount, load.Viewing = 0, nil
+		}
 		status := m.upstream.Status()
 		if load.Parent, load.State = status.Parent, status.State; !status.Ended {
 			load.LastTimestamp = status.LastTimestamp

@@ -80,6 +80,7 @@ func (r *relay) authorizeViewer(subscribe *protocol.Subscribe) (revocation.Subje
 	if err != nil {
 		return "", err
 	}
+	subscribe.Undelayed = token.IsUndelayed
 	if r.Membership.View().Nodes[subscribe.Relay].Role != cluster.RoleRelay {
 		subscribe.Relay = "" // so that clients cannot add to the controller's accounts
 	}
@@ -101,8 +102,12 @@ func (r *relay) admitSubscriber(subscribe *protocol.Subscribe, _ *protocol.Accep
 			assignment, route = newer, published
 		}
 	}
+	key := assignment.Key()
+	if subscribe.Undelayed && assignment.MayBeDelayed() {
+		key = casterPrefix + key
+	}
 	for {
-		m := r.AcquireMatch(assignment.Key())
+		m := r.AcquireMatch(key)
 		if m.offerRoute(assignment, route) {
 			return m.stream, nil
 		}

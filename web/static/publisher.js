@@ -17,7 +17,7 @@ export { startFrameTimer } from './lib/frame-timer.js';
  * @import {Grant, StreamConfig} from './lib/protocol.js'
  *
  * @typedef {{match: string, token?: TokenSource, coordinators?: string[], audio?: AudioNode | MediaStreamTrack,
- *   audioBitrateKbps?: number} & Partial<EncoderSettings>} PublisherOptions
+ *   audioBitrateKbps?: number, delayMs?: number} & Partial<EncoderSettings>} PublisherOptions
  * @typedef {{saved: {first: number, last: number}, gap: {first: number, last: number}, connectionerror: {reason: string},
  *   saveerror: {reason: string}, audioerror: {reason: string}, origin: {node: string},
  *   bitrate: {targetKbps: number}, keyframerequest: {}, error: TuvaloError}} PublisherEvents
@@ -92,6 +92,9 @@ export class CanvasPublisher extends BaseTarget {
         ...format, width, height, bitrate_kbps: bitrateKbps, keyframe_interval_ms: keyframeIntervalMs, audio: this.#audioEncoder?.track,
       };
       const grant = await this.#requestGrant();
+      if ((grant.delay_ms ?? 0) < (this.#options.delayMs ?? 0)) {
+        throw new TuvaloError('unsupported_version', `the cluster has ignored delayMs ${this.#options.delayMs}`);
+      }
       if (this.#state === 'starting') this.#startPublication(grant, streamConfig);
     } catch (error) {
       this.#stop(toTuvaloError(error));
@@ -155,7 +158,9 @@ export class CanvasPublisher extends BaseTarget {
   /** Every attempt has the same request ID, so a retry after a lost response yields the same grant. @returns {Promise<Grant>} */
   async #requestGrant() {
     const coordinators = this.#createCoordinatorClient();
-    const path = `${getMatchPath(this.#options.match)}/publish?request_id=${crypto.randomUUID()}`;
+    const { match, delayMs = 0 } = this.#options;
+    const query = new URLSearchParams({ request_id: crypto.randomUUID(), delay_ms: String(delayMs) });
+    const path = `${getMatchPath(match)}/publish?${query}`;
     for (const deadline = readClock() + GRANT_RETRY_DURATION; ; await sleep(GRANT_RETRY_INTERVAL)) {
       try {
         return await coordinators.postWithRevision(path, await this.#tokens.refresh(), this.#lifetime.signal);

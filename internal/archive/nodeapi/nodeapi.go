@@ -136,6 +136,8 @@ type Replica struct {
 	IsRemoved bool `json:"-"`
 	// LastFrames says when the origin received the last frame of each epoch.
 	LastFrames []record.CaptureBound `json:"last_frames,omitempty"`
+	// Released is the last frame of a delayed match that this process knows to be older than the delay, or zero.
+	Released Position `json:"released,omitzero"`
 	// IsUncompared marks a result of Recording.ListFallbacks.
 	IsUncompared bool `json:"-"`
 	// IsOmitted is the only field of the answer to a query with OmitLarge if the summary is large.

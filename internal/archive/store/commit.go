@@ -264,6 +264,7 @@ func (c *committer) indexBatch(batch []submission) {
 	for index := range batch {
 		next := &batch[index]
 		if next.offset != 0 {
+			c.store.noteArrival(&next.record)
 			next.err = c.store.indexRecord(&next.record, position{c.segment.id, next.offset}, time.Now(), next.operation == operationReplace)
 		}
 		if next.start != nil {

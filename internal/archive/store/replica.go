@@ -3,6 +3,7 @@ package store
 import (
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/node/clock"
 )
 
 // GetReplica returns the node's answer about match. It has every frame that has got a vote in a ledger that it shows as fenced.
@@ -13,6 +14,7 @@ func (s *Store) GetReplica(match cluster.MatchKey) (replica nodeapi.Replica, err
 	replica.Summary, err = s.readSummary(match)
 	replica.Summary.Ledgers, replica.Resumed = s.getLedgers(match, &replica.Summary), s.resumptions[match]
 	replica.HasLateCopies = s.lateCopies[match]
+	replica.Released = s.arrivals.findReleased(clock.Now(), match, &replica.Summary)
 	s.mutex.RUnlock()
 	replica.LastFrames = replica.Summary.TakeIndexTimes()
 	if err == nil && !replica.IsStarting {

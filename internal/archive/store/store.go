@@ -110,6 +110,7 @@ type Store struct {
 	resumptions     map[cluster.MatchKey]nodeapi.Resumption
 	// lateCopies holds the matches with nodeapi.Replica.HasLateCopies.
 	lateCopies map[cluster.MatchKey]bool
+	arrivals   arrivalLog
 
 	// hasSegmentIDGap is true if a segment was compacted or lost before Open.
 	hasSegmentIDGap bool
@@ -181,6 +182,7 @@ func openOnce(options Options) (*Store, error) {
 		}
 		return nil, errors.Join(fmt.Errorf("open the archive in %s: %w", options.Directory, err), s.closeFiles())
 	}
+	s.arrivals = arrivalLog{openedAt: clock.Now(), matches: map[cluster.MatchKey][]arrival{}}
 	s.growBallast()
 	s.isServing.Store(true)
 	s.goroutines.Go(s.committer.run)

@@ -78,7 +78,7 @@ func hasDivergedCopy(match *cluster.MatchRecord, replicas []nodeapi.Replica) boo
 	return slices.ContainsFunc(replicas, func(replica nodeapi.Replica) bool {
 		held := replica.Summary.Record
 		return held != nil && held.RecordVersion == match.RecordVersion && (held.State != match.State ||
-			held.Title != match.Title || !held.StartsAt.Equal(match.StartsAt) || !held.EndedAt.Equal(match.EndedAt))
+			held.Title != match.Title || held.GetDelay() != match.GetDelay() || !held.StartsAt.Equal(match.StartsAt) || !held.EndedAt.Equal(match.EndedAt))
 	})
 }
 

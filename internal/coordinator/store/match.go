@@ -47,7 +47,7 @@ type Match struct {
 // isCached excludes the ended matches of earlier releases, of which there can be millions, until they get a closing ledger.
 func (m *Match) isCached() bool {
 	return m.IsConfirmed() && (m.State == protocol.MatchLive || m.State == protocol.MatchScheduled || m.EndRequested ||
-		m.NeedsDecision() && !m.HasOnlyLegacyLedger() || m.IsSavingUnderAlias())
+		m.IsEndWithheld() || m.NeedsDecision() && !m.HasOnlyLegacyLedger() || m.IsSavingUnderAlias())
 }
 
 // IsSavingUnderAlias reports whether the match is interrupted only because of its alias, and has a ledger for its encoder.

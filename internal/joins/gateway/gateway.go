@@ -148,17 +148,18 @@ func (g *Gateway) issueTicket(latest *receivedSnapshot, request *http.Request, t
 	return ticket, true
 }
 
-func listMatches(latest *receivedSnapshot, request *http.Request, _ auth.VerifiedToken) (any, bool) {
+// listMatches and describeMatch leave the true state of a delayed match to the coordinators, because a snapshot hides it.
+func listMatches(latest *receivedSnapshot, request *http.Request, token auth.VerifiedToken) (any, bool) {
 	list, err := joins.ParseListRequest(request)
 	getMatches := latest.lists[list.State]
-	if err != nil || getMatches == nil {
+	if err != nil || getMatches == nil || token.IsUndelayed {
 		return nil, false
 	}
 	matches := getMatches()
 	return list.SelectPage(len(matches), func(index int) protocol.MatchInfo { return matches[index] }), true
 }
 
-func describeMatch(latest *receivedSnapshot, request *http.Request, _ auth.VerifiedToken) (any, bool) {
+func describeMatch(latest *receivedSnapshot, request *http.Request, token auth.VerifiedToken) (any, bool) {
 	match, isKnown := latest.Matches[request.PathValue("match")]
-	return match.MatchInfo, isKnown
+	return match.MatchInfo, isKnown && (match.Delay == 0 || !token.IsUndelayed && !joins.AsksForUndelayed(request))
 }

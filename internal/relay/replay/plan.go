@@ -22,6 +22,8 @@ type plan struct {
 	key       cluster.MatchKey
 	info      protocol.ReplayInfo
 	requested interval
+	// isUndelayed is that of auth.URLToken.
+	isUndelayed bool
 	contents
 	lastEpoch uint32
 	// isInterrupted is true if the match has ended for lack of an encoder, which may return.
@@ -55,7 +57,7 @@ type plannedEpoch struct {
 }
 
 func (s *Service) createPlan(
-	ctx context.Context, nodes *nodeapi.Client, match *cluster.MatchRecord, requested interval,
+	ctx context.Context, nodes *nodeapi.Client, match *cluster.MatchRecord, requested interval, isUndelayed bool,
 ) (*plan, error) {
 	isStalled, members := match.Stalled, s.View().Nodes
 	isMember := func(node string) bool { return members[node].ID != "" }
@@ -71,6 +73,7 @@ func (s *Service) createPlan(
 		key:           match.Key(),
 		info:          protocol.ReplayInfo{Match: match.Match, State: match.State, Recovered: found.Decision.IsRecovered},
 		requested:     requested,
+		isUndelayed:   isUndelayed,
 		contents:      newContents(&found),
 		sources:       found.Replicas,
 		answerCount:   len(found.Replicas),
@@ -89,6 +92,9 @@ func (s *Service) createPlan(
 	} else if p.union.HasEnd() {
 		p.info.State = protocol.MatchEnded
 	}
+	if !isUndelayed {
+		p.hideUnreleased()
+	}
 	if err := p.planEpochs(); err != nil {
 		return nil, cmp.Or(p.quorumError, err) // the former says why nodes did not answer
 	}
@@ -105,7 +111,7 @@ func (s *Service) createPlan(
 // confirmLoss asks the nodes again, because a read can reveal damage. If they have lost the
 // frame of epoch with sequence, it removes their lost frames from epoch and p.union, and returns true.
 func (p *plan) confirmLoss(ctx context.Context, epoch *plannedEpoch, sequence uint32) bool {
-	current, err := p.service.createPlan(ctx, p.nodes, p.match, interval{to: unbounded})
+	current, err := p.service.createPlan(ctx, p.nodes, p.match, interval{to: unbounded}, p.isUndelayed)
 	if err != nil {
 		return false
 	}

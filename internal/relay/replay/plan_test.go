@@ -87,6 +87,6 @@ func TestRequestWaitsForTheHeartbeatThatNamesNewArchiveNodes(t *testing.T) {
 		},
 	})
 	defer service.Close()
-	_, err := service.getRecording("", match).createDecidedPlan(t.Context(), interval{to: unbounded}, 0, nil)
+	_, err := service.getRecording("", match, false).createDecidedPlan(t.Context(), interval{to: unbounded}, 0, nil)
 	testenv.RequireCode(t, err, protocol.CodeUnknownMatch) // the node's answer
 }

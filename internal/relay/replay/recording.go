@@ -49,6 +49,8 @@ type snapshot struct {
 type recordingKey struct {
 	match string
 	key   cluster.MatchKey
+	// isUndelayed is that of auth.URLToken. It keeps the listings of casters from spectators.
+	isUndelayed bool
 }
 
 // recording follows one incarnation of a match while viewers ask for it.
@@ -73,8 +75,8 @@ type recording struct {
 }
 
 // getRecording returns the recording of the match that urlToken describes.
-func (s *Service) getRecording(urlToken string, match cluster.MatchRecord) *recording {
-	now, id := clock.Now(), recordingKey{match.Match, match.Key()}
+func (s *Service) getRecording(urlToken string, match cluster.MatchRecord, isUndelayed bool) *recording {
+	now, id := clock.Now(), recordingKey{match.Match, match.Key(), isUndelayed}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	found := s.recordings[id]
@@ -191,7 +193,7 @@ func (r *recording) createPlan(ctx context.Context, requested interval, maxAge t
 	if err != nil {
 		return nil, err
 	}
-	planned, err := r.service.createPlan(ctx, r.nodes, match, requested)
+	planned, err := r.service.createPlan(ctx, r.nodes, match, requested, r.isUndelayed)
 	if !isCurrent && (err != nil || planned.quorumError != nil) {
 		return r.createPlan(ctx, requested, 0)
 	}
@@ -202,7 +204,7 @@ func (r *recording) createPlan(ctx context.Context, requested interval, maxAge t
 	if err != nil || confirmed.RecordVersion <= planned.match.RecordVersion {
 		return planned, err
 	}
-	return r.service.createPlan(ctx, r.nodes, confirmed, requested)
+	return r.service.createPlan(ctx, r.nodes, confirmed, requested, r.isUndelayed)
 }
 
 // confirmRecord returns a coordinator's current answer, and gives it to the tracker.

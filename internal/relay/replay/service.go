@@ -131,7 +131,7 @@ func (s *Service) serveRequest(w http.ResponseWriter, request *http.Request) err
 		return err
 	}
 	e := &exchange{
-		recording: s.getRecording(signed, urlToken.Match), writer: w, request: request,
+		recording: s.getRecording(signed, urlToken.Match, urlToken.IsUndelayed), writer: w, request: request,
 		expiresAt: urlToken.ExpiresAt, captureLimit: urlToken.CaptureLimit, wasSignedAfterEnd: urlToken.Match.IsFinished(),
 	}
 	switch name {

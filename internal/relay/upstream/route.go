@@ -88,9 +88,9 @@ func (u *Upstream) Maintain(now time.Duration, view *cluster.View) (needsLookup 
 // HandleLookup takes a coordinator's record of the match's ID, and its signed route.
 func (u *Upstream) HandleLookup(now time.Duration, record *cluster.MatchRecord, route string) {
 	u.AddOrigins(now, record.Assignment, route)
-	isSameMatch := record.Key().SharesStream(u.assignment.Key())
+	isSameMatch, isWithheld := record.Key().SharesStream(u.assignment.Key()), record.IsEndWithheld() && !u.IsUndelayed
 	switch {
-	case isSameMatch && (record.State == protocol.MatchLive || record.State == protocol.MatchScheduled):
+	case isSameMatch && (record.State == protocol.MatchLive || record.State == protocol.MatchScheduled || isWithheld):
 		u.clearInterruption()
 		u.status.ScheduledKbps = cmp.Or(record.ScheduledKbps, u.status.ScheduledKbps)
 		u.adoptRoute(now, u.view, record.Assignment, route)
@@ -101,7 +101,7 @@ func (u *Upstream) HandleLookup(now time.Duration, record *cluster.MatchRecord, 
 	default:
 		u.End(protocol.End{Last: u.status.Newest})
 	}
-	if isSameMatch && (record.State == protocol.MatchScheduled || record.Abandoned) && u.awaitsEncoder() {
+	if isSameMatch && (record.State == protocol.MatchScheduled || record.Abandoned && !isWithheld) && u.awaitsEncoder() {
 		u.noEncoderUntil = now + lookupLifetime
 	}
 }

@@ -121,7 +121,7 @@ func (u *Upstream) ensureLink(now time.Duration, origin string, candidates []pro
 		l = &link{upstream: u, origin: origin}
 		l.session = subscription.New(subscription.Config{
 			Timing: subscription.RelayTiming, Audio: true, AcceptsReordering: true,
-			SourceIsOrigin: origin != "", Waits: true, Seed: u.seed,
+			SourceIsOrigin: origin != "", Waits: true, Undelayed: u.IsUndelayed, Seed: u.seed,
 		}, u.transport, l)
 	}
 	l.session.SetCursor(u.cursor)

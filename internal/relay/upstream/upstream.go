@@ -82,6 +82,9 @@ type Status struct {
 
 // Upstream implements transport.Machine.
 type Upstream struct {
+	// IsUndelayed, if it is set before the first route, takes the stream and its end without the spectator delay.
+	IsUndelayed bool
+
 	nodeID    string
 	seed      uint64
 	transport transport.Transport

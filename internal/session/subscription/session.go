@@ -45,6 +45,8 @@ type Config struct {
 	Audio bool
 	// AcceptsReordering is that of protocol.Subscribe.
 	AcceptsReordering bool
+	// Undelayed is that of protocol.Subscribe.
+	Undelayed bool
 	// ResetDecoderOnReconnect models a decoder that does not survive a
 	// reconnection, so that delivery continues at a keyframe.
 	ResetDecoderOnReconnect bool
@@ -191,7 +193,8 @@ func (s *Session) HandleOpen(now time.Duration, id transport.ConnectionID) {
 	}
 	subscribe := protocol.Subscribe{
 		Match: s.match, Token: s.token, Route: s.route, BaseLayerOnly: s.config.BaseLayerOnly,
-		AcceptsReordering: s.config.AcceptsReordering, FeedLimit: s.feedLimit, ClientTime: protocol.ToMicroseconds(now),
+		AcceptsReordering: s.config.AcceptsReordering, FeedLimit: s.feedLimit, Undelayed: s.config.Undelayed,
+		ClientTime: protocol.ToMicroseconds(now),
 	}
 	if s.config.Audio {
 		subscribe.Tracks = []protocol.Track{protocol.TrackVideo, protocol.TrackAudio}

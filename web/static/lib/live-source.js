@@ -41,6 +41,7 @@ export class LiveSource {
   #paused = false;
   #isFetchingTicket = false;
   #ticketError = '';
+  #isDelayed = false;
   /** Why the match has no video, until the next chunk. @type {'not_found' | 'scheduled' | 'interrupted' | undefined} */
   #waitState;
   /** @type {string | undefined} */
@@ -113,7 +114,8 @@ export class LiveSource {
     }
     if (this.#waitState) return this.#waitState;
     if (now - this.#pictureAt < MAX_PICTURE_GAP) return 'playing';
-    return now - this.#startedAt < MAX_PICTURE_GAP ? 'connecting' : 'waiting';
+    if (now - this.#startedAt < MAX_PICTURE_GAP) return 'connecting';
+    return this.#isDelayed && !this.#config ? 'delayed' : 'waiting';
   }
 
   /** @param {'not_found' | 'scheduled' | 'interrupted' | undefined} state */
@@ -131,6 +133,7 @@ export class LiveSource {
       const ticket = await this.#tokens.sendWithToken((token) => this.#coordinators.fetchJSON('POST', path, token));
       this.#ticketError = '';
       this.#setWaitState(ticket.state);
+      this.#isDelayed = ticket.delay_ms > 0;
       this.#relayURLs = ticket.relays.map((/** @type {Endpoint} */ { url }) => url);
       this.#driver.run((now) => this.#subscription.setTicket(now, ticket));
     } catch (error) {

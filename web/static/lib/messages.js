@@ -17,6 +17,7 @@ const STATE_MESSAGES = {
   waiting: { text: 'Waiting for video…' },
   not_found: { text: 'This match does not exist yet. If your link is right, video starts by itself when the match does.' },
   scheduled: { text: 'The match has not started yet. Video starts by itself.' },
+  delayed: { text: 'This match is shown with a delay. Video starts by itself.' },
   interrupted: { text: 'The broadcast is interrupted. Video continues by itself when it is back.', action: 'replay' },
   too_slow: { text: 'Your connection is too slow for this match. Video continues when it improves.' },
   ended: { text: 'The match has ended.', action: 'replay' },

@@ -3,7 +3,7 @@
 /**
  * @import {FrameHeader, TuvaloError} from './protocol.js'
  *
- * @typedef {'idle' | 'connecting' | 'playing' | 'waiting' | 'not_found' | 'scheduled' | 'interrupted' |
+ * @typedef {'idle' | 'connecting' | 'playing' | 'waiting' | 'not_found' | 'scheduled' | 'delayed' | 'interrupted' |
  *   'reconnecting' | 'unreachable' | 'full' | 'too_slow' | 'paused' | 'ended' | 'error'} PlayerState
  * @typedef {{match: string, coordinators: string[], site: string, replay: boolean,
  *   baseLayerOnly: boolean, waits: boolean}} SourceOptions

@@ -39,7 +39,8 @@ export const SourceState = Object.freeze({ HEALTHY: 0, CONNECTING: 1, STARVED: 2
  * @typedef {Omit<VideoColorSpaceInit, 'fullRange'> & {full_range?: boolean | null}} ColorSpace
  * @typedef {{node: string, url: string, other_site?: boolean}} Endpoint
  * @typedef {{match: string, route: string, relays: Endpoint[], full?: boolean, stale?: boolean, incarnation?: string}} Ticket
- * @typedef {{match: string, epoch: number, timestamp_base_us: number, origins: Endpoint[], signed: string, id?: string}} Grant
+ * @typedef {{match: string, epoch: number, timestamp_base_us: number, origins: Endpoint[], signed: string, id?: string,
+ *   delay_ms?: number}} Grant
  */
 
 /** An error with one of the codes of protocol/README.md or docs/browser.md. */

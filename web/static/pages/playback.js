@@ -105,7 +105,7 @@ export function playRequestedMatch() {
   // In these states the match exists and the token is valid.
   player.addEventListener('statechange', () => {
     getElement('start-time').hidden = player.state !== 'scheduled';
-    if (!needsInfo || !['scheduled', 'playing', ...STATES_WITHOUT_VIDEO].includes(player.state)) return;
+    if (!needsInfo || !['scheduled', 'delayed', 'playing', ...STATES_WITHOUT_VIDEO].includes(player.state)) return;
     needsInfo = false;
     fetchJSON(getMatchPath(requestedMatch)).then(showInfo, () => { needsInfo = true; });
   });

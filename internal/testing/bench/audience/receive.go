@@ -177,7 +177,7 @@ func (c *connection) deliverMessage(message []byte, leftServerAt, arrivesAt time
 		if v.session.HandleMessage(now, c.id, message); completesFrame {
 			receipt.LeftServerAt = leftServerAt
 			receipt.ArrivedAt, receipt.Presented, receipt.IsFromOtherSite = now, v.presented, v.usesOtherSite
-			c.history.lastFrameAge = now - receipt.CapturedAt
+			c.history.lastFrameAge = now - receipt.CapturedAt - v.plan.Match.Group.Delay
 			v.recorder.RecordFrame(&receipt)
 		}
 	})

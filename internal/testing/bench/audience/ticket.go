@@ -105,7 +105,7 @@ func (v *viewer) isInOtherSite(relay string) bool {
 func (v *viewer) isOutsideMatch(err error) bool {
 	code, match := protocol.AsError(err).Code, v.plan.Match
 	return code == protocol.CodeUnknownMatch && v.now <= match.Start+scheduleTolerance ||
-		code == protocol.CodeMatchEnded && v.now >= match.End-scheduleTolerance
+		code == protocol.CodeMatchEnded && v.now >= match.End+match.Group.Delay-scheduleTolerance
 }
 
 // handleTicketError lets the session repeat the request as a player would. A viewer whose

@@ -29,10 +29,15 @@ type encoderProblem struct {
 	isSlowUplink bool
 }
 
+// listEncoderProblems returns the times at which viewers see them, after the spectator delay.
 func (j *judge) listEncoderProblems(match *scenario.Match) (problems []encoderProblem) {
+	addProblem := func(start, end time.Duration, isSlowUplink bool) {
+		delay := match.Group.Delay
+		problems = append(problems, encoderProblem{interval{start + delay, min(end+delay, link.Never)}, isSlowUplink})
+	}
 	for _, fault := range j.faults {
 		if fault.Node == "" && fault.MatchGroup == match.Group.Name {
-			problems = append(problems, encoderProblem{interval: interval{fault.BeganAt, cmp.Or(fault.EndedAt, link.Never)}})
+			addProblem(fault.BeganAt, cmp.Or(fault.EndedAt, link.Never), false)
 		}
 	}
 	if match.Group.Uplink == "" {
@@ -42,7 +47,7 @@ func (j *judge) listEncoderProblems(match *scenario.Match) (problems []encoderPr
 	for start := time.Duration(0); start < match.End; {
 		rateKbps, end := uplink.GetRate(start)
 		if rateKbps < population.FastRateRatio*float64(match.Group.GetTotalKbps()) {
-			problems = append(problems, encoderProblem{interval{start, end}, true})
+			addProblem(start, end, true)
 		}
 		start = end
 	}

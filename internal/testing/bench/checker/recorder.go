@@ -153,6 +153,12 @@ func (r *Recorder) RecordFrame(receipt *Receipt) {
 			return // its fields cannot be trusted
 		}
 	}
+	if delay := r.viewer.Match.Group.Delay; delay > 0 { // the remaining checks count from the release
+		receipt = new(*receipt)
+		if receipt.CapturedAt += delay; receipt.ArrivedAt < receipt.CapturedAt {
+			r.addViolation(Early, receipt, "arrived before its release")
+		}
+	}
 	r.checkStructure(receipt)
 	if isAudio {
 		r.recordAudio(receipt)

@@ -153,7 +153,7 @@ func (g *GroupCounters) merge(other *GroupCounters) {
 	g.NoFrameCount += other.NoFrameCount
 	g.AttemptCount += other.AttemptCount
 	g.ReconnectCount += other.ReconnectCount
-	g.ReconnectExamples = mergeExamples(g.ReconnectExamples, other.ReconnectExamples)
+	g.ReconnectExamples = MergeExamples(g.ReconnectExamples, other.ReconnectExamples)
 	g.FramesReceived += other.FramesReceived
 	g.StaleArrivals += other.StaleArrivals
 	g.LateCount += other.LateCount

@@ -21,7 +21,7 @@ const (
 type timeline struct {
 	*scenario.Match
 	summary           *MatchSummary
-	captureTimes      []time.Duration // truncated to milliseconds
+	captureTimes      []time.Duration // truncated to milliseconds, plus the spectator delay
 	audioCaptureTimes []time.Duration // likewise
 	// videoCounts holds, by epoch and sequence, the number of the epoch's video frames up to that sequence.
 	videoCounts [][]int32
@@ -48,6 +48,11 @@ func newTimeline(match *scenario.Match, summary *MatchSummary) *timeline {
 			}
 		}
 		t.videoCounts = append(t.videoCounts, counts)
+	}
+	for _, times := range [][]time.Duration{t.captureTimes, t.audioCaptureTimes} {
+		for index := range times {
+			times[index] += match.Group.Delay
+		}
 	}
 	return t
 }

@@ -5,7 +5,7 @@ package checker
 type Verdict struct {
 	// InvalidReasons is empty if the load generator kept up and no record is missing.
 	InvalidReasons []string
-	// Violations has all ten counters.
+	// Violations has all counters.
 	Violations   map[Violation]int
 	Examples     map[Violation][]Example
 	ViewerGroups map[string]*ViewerGroupReport

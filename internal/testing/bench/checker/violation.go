@@ -1,6 +1,6 @@
 // Package checker judges a run by what encoders sent and viewers received. It
 // shares no decision logic with the servers or the client. scenarios/README.md defines
-// the ten violations. All times are run times: durations since the run's start.
+// the violations. All times are run times: durations since the run's start.
 //
 // Hosts exchange nothing during a run, so checking has two stages. First each
 // worker checks its viewers' frames as they arrive (Recorder, giving a Result), and
@@ -28,7 +28,7 @@ const maxExampleCount = 10
 // Violation is the name of a counter in the report.
 type Violation string
 
-// The ten violations.
+// The violations.
 const (
 	Undecodable        Violation = "undecodable"
 	Corrupt            Violation = "corrupt"
@@ -40,12 +40,13 @@ const (
 	KeyframeSpacing    Violation = "keyframe_spacing"
 	SavedWithoutQuorum Violation = "saved_without_quorum"
 	SavedFrameLost     Violation = "saved_frame_lost"
+	Early              Violation = "early"
 )
 
 // AllViolations lists the counters in the order of scenarios/README.md.
 var AllViolations = []Violation{
 	Undecodable, Corrupt, OutOfOrder, Late, FastFrameLoss,
-	BitrateDecrease, DuplicateEncode, KeyframeSpacing, SavedWithoutQuorum, SavedFrameLost,
+	BitrateDecrease, DuplicateEncode, KeyframeSpacing, SavedWithoutQuorum, SavedFrameLost, Early,
 }
 
 // Example describes one event well enough to find it in the nodes' logs.
@@ -76,7 +77,7 @@ func (f *Findings) merge(other *Findings) {
 	f.allocateMaps()
 	for _, violation := range slices.Sorted(maps.Keys(other.Counts)) {
 		f.Counts[violation] += other.Counts[violation]
-		f.Examples[violation] = mergeExamples(f.Examples[violation], other.Examples[violation])
+		f.Examples[violation] = MergeExamples(f.Examples[violation], other.Examples[violation])
 	}
 }
 
@@ -86,7 +87,8 @@ func (f *Findings) allocateMaps() {
 	}
 }
 
-func mergeExamples(first, second []Example) []Example {
+// MergeExamples returns the earliest examples of both lists.
+func MergeExamples(first, second []Example) []Example {
 	examples := slices.Concat(first, second)
 	slices.SortStableFunc(examples, func(a, b Example) int { return cmp.Compare(a.AtSeconds, b.AtSeconds) })
 	return examples[:min(len(examples), maxExampleCount)]

@@ -136,6 +136,7 @@ func (e *matchEncoder) publishMatch(ctx context.Context) (err error) {
 func (e *matchEncoder) connectPublisher(ctx context.Context) (err error) {
 	options := client.PublishOptions{
 		Config:            e.source.StreamConfig(),
+		Delay:             e.match.Group.Delay,
 		OnKeyframeRequest: e.source.RequestKeyframe,
 		OnBitrate: func(targetKbps int) {
 			e.logEvent(event{Target: checker.Target{At: e.Clock.Now(), Kbps: targetKbps}})

@@ -186,13 +186,17 @@ func (p *Population) listSessions(groupIndex, slot int) []*Viewer {
 	var sessions []*Viewer
 	for {
 		match := p.choices[groupIndex].pickMatch(drawQuantile, arrival, group.ZipfExponent)
-		if match == nil || match.Start >= end || len(sessions) > 0 && match.Start > arrival {
+		if match == nil {
+			return sessions
+		}
+		matchStart, matchEnd := match.GetReleasePeriod()
+		if matchStart >= end || len(sessions) > 0 && matchStart > arrival {
 			return sessions // only a slot's first viewer waits for a match to start
 		}
 		viewer := &Viewer{
 			ID:    ID{GroupIndex: groupIndex, Slot: slot, Session: len(sessions)},
 			Group: group, Match: match, Link: drawLink(random, p.Scenario.Links[group.Link]),
-			JoinAt: max(arrival, match.Start), LeaveAt: min(match.End, end), Warmup: p.Scenario.Warmup,
+			JoinAt: max(arrival, matchStart), LeaveAt: min(matchEnd, end), Warmup: p.Scenario.Warmup,
 			InitialRelay: NormalPlacement, SiteRelays: siteRelays, Seed: random.Uint64(),
 		}
 		if match.Group.Scheduled {
@@ -240,6 +244,9 @@ func (c *matchChoice) getMatch(quantile float64) *scenario.Match {
 // pickMatch draws among the matches that are live at instant. If none is, it
 // returns the next one to start, or nil.
 func (c *matchChoice) pickMatch(drawQuantile func() float64, instant time.Duration, exponent float64) *scenario.Match {
+	if len(c.matches) > 0 { // all belong to one group
+		instant -= c.matches[0].Group.Delay
+	}
 	for range min(maxRejectedDraws, len(c.matches)) {
 		if match := c.getMatch(drawQuantile()); match.Start <= instant && instant < match.End {
 			return match

@@ -23,6 +23,8 @@ type Config struct {
 	MatchIDs             []string
 	Seed                 int64
 	Clock                runclock.Clock
+	// Delay is the spectator delay of the matches.
+	Delay time.Duration
 	// LeaveAt is the run time at which all viewers stop.
 	LeaveAt time.Duration
 }
@@ -38,6 +40,8 @@ type Result struct {
 	Starts, Seeks, Stalls checker.Histogram
 	// Digests holds a hash of each segment, by match and name.
 	Digests map[string]uint64
+	// Early has an example of each segment with a frame that was not released yet.
+	Early []checker.Example
 	// Corruption describes a segment with wrong content, and LastFailure a failed request.
 	Corruption, LastFailure string
 }

@@ -33,6 +33,7 @@ func MergeResults(group string, results []*Result) *Result {
 		merged.SegmentCount += result.SegmentCount
 		merged.FailedRequestCount += result.FailedRequestCount
 		merged.ByteCount += result.ByteCount
+		merged.Early = append(merged.Early, result.Early...)
 		merged.Starts.Merge(&result.Starts)
 		merged.Seeks.Merge(&result.Seeks)
 		merged.Stalls.Merge(&result.Stalls)

@@ -14,6 +14,7 @@ import (
 
 	"tuvalo.example/spectator/client"
 	"tuvalo.example/spectator/internal/media/synthetic"
+	"tuvalo.example/spectator/internal/testing/bench/checker"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -119,13 +120,20 @@ func (v *viewer) fetchSegment(ctx context.Context, segment *protocol.Segment) er
 		return err
 	}
 	var corruption error
+	var capturedAt time.Duration
+	arrivedAt := v.Clock.Now()
 	if !isKnown {
-		corruption = checkFrames(v.match, segment, content.Bytes())
+		capturedAt, corruption = checkFrames(v.match, segment, content.Bytes())
 	}
 	v.updateResult(func(result *Result) {
 		result.SegmentCount, result.ByteCount = result.SegmentCount+1, result.ByteCount+size
 		if !v.hasSegment {
 			v.hasSegment, result.ViewerCount = true, result.ViewerCount+1
+		}
+		if earliness := capturedAt + v.Delay - arrivedAt; !isKnown && v.Delay > 0 && earliness > 0 {
+			result.Early = append(result.Early, checker.Example{
+				AtSeconds: arrivedAt.Seconds(), Match: v.match, Detail: fmt.Sprintf("segment %s arrived %v before its release", segment.Name, earliness),
+			})
 		}
 		if result.addDigest(key, digest.Sum64()); corruption != nil {
 			result.Corruption = fmt.Sprintf("segment %s: %v", key, corruption)
@@ -135,14 +143,15 @@ func (v *viewer) fetchSegment(ctx context.Context, segment *protocol.Segment) er
 }
 
 // checkFrames compares a segment with the tags that the synthetic encoder put into its frames.
-func checkFrames(match string, segment *protocol.Segment, content []byte) error {
+// It returns the capture time of the last.
+func checkFrames(match string, segment *protocol.Segment, content []byte) (capturedAt time.Duration, err error) {
 	file, err := mp4.DecodeFile(bytes.NewReader(content))
 	if err != nil || len(file.Segments) != 1 || len(file.Segments[0].Fragments) != 1 {
-		return fmt.Errorf("it is not one MP4 fragment: %w", err)
+		return 0, fmt.Errorf("it is not one MP4 fragment: %w", err)
 	}
 	samples, err := file.Segments[0].Fragments[0].GetFullSamples(nil)
 	if err != nil || len(samples) != int(segment.Last-segment.First)+1 {
-		return fmt.Errorf("it has %d samples: %w", len(samples), err)
+		return 0, fmt.Errorf("it has %d samples: %w", len(samples), err)
 	}
 	var offset protocol.Microseconds // the epoch's timestamp base
 	for index, sample := range samples {
@@ -152,8 +161,9 @@ func checkFrames(match string, segment *protocol.Segment, content []byte) error 
 		}
 		if err != nil || tag.MatchHash != synthetic.HashMatch(match) || tag.Sequence != segment.First+uint32(index) ||
 			sample.IsSync() != (tag.Kind == protocol.Keyframe) || protocol.Microseconds(sample.DecodeTime) != offset+protocol.ToMicroseconds(tag.Timestamp) {
-			return fmt.Errorf("sample %d at %d µs has the tag %+v", index, sample.DecodeTime, tag)
+			return 0, fmt.Errorf("sample %d at %d µs has the tag %+v", index, sample.DecodeTime, tag)
 		}
+		capturedAt = tag.CaptureTime
 	}
-	return nil
+	return capturedAt, nil
 }

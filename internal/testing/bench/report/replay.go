@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"tuvalo.example/spectator/internal/testing/bench/checker"
 	"tuvalo.example/spectator/internal/testing/bench/replayer"
 )
 
@@ -22,6 +23,7 @@ func (m *merger) addReplays(shards []*Shard) {
 		if maps.Copy(segments, merged.Digests); merged.Corruption != "" {
 			m.Errors = append(m.Errors, merged.Corruption)
 		}
+		m.addEarlySegments(merged.Early)
 		_, isBounded := m.scenario.Expect["replay_groups."+group.Name+".viewer_count"]
 		if merged.ViewerCount < group.Count && !isBounded {
 			m.Errors = append(m.Errors, fmt.Sprintf("only %d of %d replay viewers of %s got a segment: %s", merged.ViewerCount, group.Count, group.Name, merged.LastFailure))
@@ -29,6 +31,16 @@ func (m *merger) addReplays(shards []*Shard) {
 	}
 	if len(segments) > 0 && len(loadCounts) > 0 {
 		m.LoadsPerSegmentMax = new(slices.Max(loadCounts) / float64(len(segments)))
+	}
+}
+
+func (m *merger) addEarlySegments(examples []checker.Example) {
+	if len(examples) > 0 {
+		m.Violations[checker.Early] += len(examples)
+		merged := map[checker.Violation][]checker.Example{}
+		maps.Copy(merged, m.ViolationExamples) // which may be nil
+		merged[checker.Early] = checker.MergeExamples(merged[checker.Early], examples)
+		m.ViolationExamples = merged
 	}
 }
 

@@ -171,7 +171,7 @@ func TestReportHasEveryDocumentedPath(t *testing.T) {
 	for prefix, fields := range map[string]string{
 		"": "valid",
 		"violations.": `undecodable corrupt out_of_order late fast_frame_loss bitrate_decrease duplicate_encode
-			keyframe_spacing saved_without_quorum saved_frame_lost`,
+			keyframe_spacing saved_without_quorum saved_frame_lost early`,
 		"viewer_groups.fast.": `viewer_count refused_count frames_received frames_missed mean_fps stale_arrival_ratio
 			frame_age_p50_ms frame_age_p99_ms freeze_max_ms first_frame_p99_ms base_efficiency frame_efficiency`,
 		"match_groups.ranked.": `frames_encoded frames_saved frames_replayed saved_ratio relay_count_peak save_latency_p99_ms

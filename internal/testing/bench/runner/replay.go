@@ -27,7 +27,7 @@ func (r *shardRun) startReplayViewers() error {
 		config := replayer.Config{Group: group, Seed: r.scenario.Seed + int64(groupIndex), Clock: r.clock, LeaveAt: r.scenario.Duration}
 		for _, match := range r.scenario.ListMatches() {
 			if match.Group.Name == group.Matches {
-				config.MatchIDs = append(config.MatchIDs, match.ID)
+				config.MatchIDs, config.Delay = append(config.MatchIDs, match.ID), match.Group.Delay
 			}
 		}
 		for ; config.FirstIndex < group.Count; config.FirstIndex = config.EndIndex {

@@ -249,11 +249,18 @@ func (r *shardRun) replayMatches(ctx context.Context) error {
 	if r.scenario.Cluster.Archives == 0 || len(r.matches) == 0 || ctx.Err() != nil {
 		return nil
 	}
-	adminClient, err := r.access.newClient(auth.ScopeAdmin)
+	adminClient, err := r.access.newClient(auth.ScopeAdmin + " " + auth.ScopeUndelayed)
 	if err != nil {
 		return err
 	}
 	defer adminClient.Close()
+	if !r.scenario.TLS { // no token then has a scope
+		var delay time.Duration
+		for _, group := range r.scenario.Matches {
+			delay = max(delay, group.Delay)
+		}
+		r.clock.SleepUntil(ctx, r.clock.Now()+delay)
+	}
 	r.logf("replaying %d matches", len(r.matches))
 	r.log.ReplayMatches(ctx, adminClient)
 	r.logf("replay finished")

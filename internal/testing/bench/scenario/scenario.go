@@ -95,6 +95,8 @@ type MatchGroup struct {
 	AudioKbps   int           `yaml:"audio_kbps"`
 	StartAt     time.Duration `yaml:"start_at"`
 	StartSpread time.Duration `yaml:"start_spread"`
+	// Delay is the spectator delay, or 0.
+	Delay time.Duration `yaml:"delay"`
 	// Scheduled creates the matches at the start of the run, and lets their viewers wait on relays.
 	Scheduled bool `yaml:"scheduled"`
 	// Duration is 0 for the rest of the run. ListMatches resolves it.
@@ -312,6 +314,11 @@ type Match struct {
 	Rank int
 	// Frames are captured in [Start, End). End is at most the run's duration.
 	Start, End time.Duration
+}
+
+// GetReleasePeriod returns when the match's frames are released to viewers. end can follow the end of the run.
+func (m *Match) GetReleasePeriod() (start, end time.Duration) {
+	return m.Start + m.Group.Delay, m.End + m.Group.Delay
 }
 
 // ListMatches expands the match groups. The result depends only on the

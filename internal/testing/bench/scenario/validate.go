@@ -122,6 +122,10 @@ func (v *validator) validateMatches() {
 		if group.AudioKbps != 0 {
 			requireBetween(v, path+".audio_kbps", group.AudioKbps, synthetic.MinAudioKbps, synthetic.MaxAudioKbps)
 		}
+		if group.Delay != 0 {
+			requireBetween(v, path+".delay", group.Delay, protocol.MinDelay, protocol.MaxDelay)
+			v.require(group.Delay%time.Millisecond == 0, path+".delay", "must be a whole number of milliseconds")
+		}
 		requireBetween(v, path+".keyframe_interval", group.KeyframeInterval, minGOPDuration, maxDuration)
 		requireBetween(v, path+".keyframe_size_ratio", group.KeyframeSizeRatio, 1, 100)
 		requireBetween(v, path+".frame_size_cv", group.FrameSizeCV, 0, 2)
