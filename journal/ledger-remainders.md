@@ -43,6 +43,19 @@ a second copy may have been on a lost disk. The test is `TestFinalDecisionThatEt
 | An epoch is granted twice, and a node of the winning grant fails | The tie could go to the other grant, which made the match `unavailable`. The audit also counted the losing node as a copy | The decision names the grant, and the audit counts only its copies | `TestFramesOfTwoGrantsOfAnEpochAreNotMixed`, `TestFramesOfAnotherGrantAreNoCopy` |
 | WA162 for an old match: a new encoder starts before the first decision, and two indexes are rebuilt | `data_loss` | The record keeps the time of the old interruption until that decision, and a manifest is compared without the epochs that began with ledgers | `TestLegacyMatchThatResumesBeforeItsFirstDecisionLosesNothing` |
 
+## Tests that raced the driver
+
+Repeating `internal/archive` on a busy machine made four tests fail once each. Temporary delays of 30 to 300 ms, fixed and random, in the driver's steps, the sending of records, repair and the tests' own faults
+showed six more. Each expected one of two correct answers, and none was a fault of the product.
+
+| Race | Correction |
+|---|---|
+| A fault came before or after a pending decision | The test waits for the decision. `TestRestoredSnapshotDoesNotReportSavedFramesAsAbsent` runs both orders |
+| A node had not stored the first record yet, or the origin had not learned a ledger | The test waits for that state |
+| The driver still sent records from before a simulated restore of etcd | A restore restarts the driver, as it does a real coordinator |
+| The origin learned of a fence from the coordinator instead of the nodes | That origin is isolated |
+| Random nonces ordered the ledgers of two grants | The test sets them |
+
 ## What was not built
 
 - **A copy of the winning grant on the losing node.** Both grants have the same frame IDs, so it would overwrite the only copy of frames that were confirmed too. Replacing that node restores the third copy.

@@ -22,21 +22,35 @@ import (
 
 // This file makes a testCluster stand in for etcd and the heartbeats, around the coordinators' real ledger driver.
 
-func (c *testCluster) startDriver() {
-	c.coordinatorNodes = nodeapi.NewClient(c.getView, nil)
+// restartDriver drops the steps and the unsent records of the previous driver, if any, as a coordinator's restart does.
+func (c *testCluster) restartDriver() {
+	if c.stopDriver != nil {
+		c.stopDriver()
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	nodes := nodeapi.NewClient(func() *cluster.View {
+		if ctx.Err() != nil {
+			return &cluster.View{}
+		}
+		return c.getView()
+	}, nil)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.coordinatorNodes = nodes
 	c.driver = replication.NewDriver(replication.DriverConfig{
 		Store: c, Nodes: c.coordinatorNodes, Sender: replication.NewSender(c.coordinatorNodes),
 		ListArchives: c.listArchiveReports, ListOrigins: c.listOriginReports, ImportAnswers: c.importAnswers,
 		GetRank: func() int { return 0 }, RequestTimeout: time.Hour, Logger: discardLogger,
 	})
-	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	running.Go(func() { c.driver.Run(ctx) })
-	c.t.Cleanup(func() {
+	driver := c.driver
+	running.Go(func() { driver.Run(ctx) })
+	c.stopDriver = sync.OnceFunc(func() {
 		cancel()
 		running.Wait()
-		c.coordinatorNodes.Close()
+		nodes.Close()
 	})
+	c.t.Cleanup(c.stopDriver)
 }
 
 func (c *testCluster) CheckWritable() error {
@@ -220,6 +234,8 @@ func (c *testCluster) removeNode(id, removed, added string) {
 
 // restoreRecord puts an earlier record back, as a restore of the coordinators does. It tells no node.
 func (c *testCluster) restoreRecord(earlier cluster.MatchRecord) {
+	c.stopDriver()
+	defer c.restartDriver()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.matches[earlier.Match] = store.Match{MatchRecord: earlier, Revision: c.matches[earlier.Match].Revision + 1}

@@ -44,6 +44,7 @@ type testCluster struct {
 	nodes      map[string]*testNode
 	replicator *replicator.Replicator
 	driver     *replication.Driver
+	stopDriver func()
 	// coordinatorNodes reaches every node that is not hidden.
 	coordinatorNodes *nodeapi.Client
 	client           *client.Client
@@ -88,7 +89,7 @@ func startCluster(t testing.TB, config Config) *testCluster {
 		c.startNode(id, archivetest.NewDisk())
 	}
 	c.startReplicator(0)
-	c.startDriver()
+	c.restartDriver()
 	c.startRelay(64<<20, unlimitedCapacity{})
 	return c
 }

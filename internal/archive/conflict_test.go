@@ -8,6 +8,8 @@ import (
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator/replication"
+	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
@@ -175,8 +177,15 @@ func TestFramesOfTwoGrantsOfAnEpochAreNotMixed(t *testing.T) {
 	c := startCluster(t, Config{})
 	restored, backupOfA, backupOfB := c.interruptMatch("m"), c.copySegments("a"), c.copySegments("b")
 	startGrant := func(nonce uint32, timestampBase time.Duration, last uint32) *testWriter {
-		c.updateMatch("m", func(match *cluster.MatchRecord) { match.Nonce = nonce })
-		return c.startEpoch("m", timestampBase).appendFrames(1, last).waitForState(fmt.Sprintf("[{1 %d}]", last))
+		processes := replication.ListProcesses(clock.Now(), c.listArchiveReports())
+		c.updateMatch("m", func(match *cluster.MatchRecord) {
+			match.State, match.Abandoned, match.EndedAt = protocol.MatchLive, false, time.Time{}
+			match.Epoch, match.Nonce, match.TimestampBase = 2, nonce, protocol.ToMicroseconds(timestampBase)
+			processes.OpenLedger(match)
+			// The first grant's ledger sorts last. Otherwise a frame of the second could bound its lost tail.
+			match.Ledgers.Open[len(match.Ledgers.Open)-1].Nonce = 100 - nonce
+		})
+		return c.openWriter(c.getMatch("m").Assignment, 0).appendFrames(1, last).waitForState(fmt.Sprintf("[{1 %d}]", last))
 	}
 	w := startGrant(7, time.Second, 20)
 	c.waitForSummary(func(held *record.Summary) bool { return record.CountFrames(held.GetEpoch(2).Frames) == 20 }, "c")

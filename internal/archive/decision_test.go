@@ -248,6 +248,7 @@ func TestOutdatedNodesDoNotProveThatAnInterruptedMatchHasNotContinued(t *testing
 			w.waitForState("[{6 20}]").Close()
 			c.waitForDecision("m", "a", "b")
 			c.isDriverPaused.Store(true)
+			c.restartDriver()
 			c.isCatalogDown.Store(true)
 			c.isLookupDown.Store(true)
 			c.cutPower("a")

@@ -27,6 +27,8 @@ func TestFramesOfTwoLostDisksAreReportedAsLost(t *testing.T) {
 	c.waitForRepair("live", 10, nodeIDs...)
 	c.cutPower("c")
 	c.restorePower("c")
+	c.waitForDecision("ended", nodeIDs...)
+	c.waitForDecision("live", nodeIDs...)
 	c.waitForEmptyBacklog("c") // it has every record so far
 	c.cutPower("c")
 	ended.appendFrames(11, 30).finishMatch(30)

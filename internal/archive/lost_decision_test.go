@@ -14,14 +14,20 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
+// planLostDecision returns the record of the live match m, and one with a final decision that nobody has stored.
+// Nodes a and b have its fence, and a has the End after frame 10.
+func (c *testCluster) planLostDecision() (earlier, lost cluster.MatchRecord) {
+	earlier = c.getMatch("m")
+	c.isSweepDown.Store(true)
+	end := record.NewMarker(record.TypeEnd, "m", protocol.FrameID{Epoch: 1, Sequence: 10})
+	testenv.RequireNoError(c.t, c.nodes["a"].store.Merge(c.t.Context(), end))
+	return earlier, c.planDelayedDecision().MatchRecord
+}
+
 // Only node c stores the final decision. etcd then loses it and the End, and epoch 2 saves frames while c is down.
 func TestFinalDecisionThatEtcdHasLostHidesNoFrameOfALaterEpoch(t *testing.T) {
 	c := startWithoutRepair(t, 10)
-	earlier := c.getMatch("m")
-	c.isSweepDown.Store(true)
-	end := record.NewMarker(record.TypeEnd, "m", protocol.FrameID{Epoch: 1, Sequence: 10})
-	testenv.RequireNoError(t, c.nodes["a"].store.Merge(t.Context(), end))
-	lost := c.planDelayedDecision().MatchRecord
+	earlier, lost := c.planLostDecision()
 	testenv.RequireNoError(t, c.nodes["c"].store.MergeMatches(t.Context(), []cluster.MatchRecord{lost}))
 	c.cutPower("c")
 	c.restoreRecord(earlier)
@@ -54,11 +60,7 @@ func TestFinalDecisionThatEtcdHasLostHidesNoFrameOfALaterEpoch(t *testing.T) {
 // only from an origin that the closing ledger is decided.
 func TestDecisionIsMadeAgainAfterAnImportFromANodeThatMissedItsFence(t *testing.T) {
 	c := startWithoutRepair(t, 10)
-	earlier := c.getMatch("m")
-	c.isSweepDown.Store(true)
-	end := record.NewMarker(record.TypeEnd, "m", protocol.FrameID{Epoch: 1, Sequence: 10})
-	testenv.RequireNoError(t, c.nodes["a"].store.Merge(t.Context(), end))
-	lost := c.planDelayedDecision()
+	earlier, lost := c.planLostDecision()
 	testenv.RequireNoError(t, c.nodes["c"].store.Merge(t.Context(), record.NewLedgers("m", lost.Ledgers)))
 	c.restoreRecord(earlier)
 	c.importFrom("c")
