@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"time"
 
 	"tuvalo.example/spectator/internal/node/wait"
@@ -34,6 +35,15 @@ func (c *Client) EndMatch(ctx context.Context, match string) error {
 		return err
 	}
 	return c.Post(ctx, "/v1/matches/"+match+"/end", match, struct{}{}, nil)
+}
+
+// CheckPublishable returns the error with which Publish would now refuse match because it has ended or has an
+// encoder. It changes nothing.
+func (c *Client) CheckPublishable(ctx context.Context, match string) error {
+	if err := protocol.ValidateMatchID(match); err != nil {
+		return err
+	}
+	return c.Call(ctx, http.MethodGet, "/v1/matches/"+match+"/publishable", match, nil)
 }
 
 // GetWaitingTicket is GetTicket for a match that may also be scheduled or interrupted.

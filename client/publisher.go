@@ -54,6 +54,9 @@ type PublishOptions struct {
 	OnConnectionError func(reason string)
 	// OnOrigin reports the node ID of the active origin, at the start and after each failover.
 	OnOrigin func(node string)
+	// GetResendLimit returns how many bytes of unsaved frames the publisher may keep now, for a
+	// process whose publishers share its memory. At most protocol.MaxResendBytes are kept.
+	GetResendLimit func() int
 }
 
 // EncodedFrame is an encoder's output for one picture, or for one packet of kind protocol.Audio.
@@ -98,6 +101,7 @@ func (c *Client) Publish(ctx context.Context, match string, options PublishOptio
 	p.driver = transport.NewDriver(c.options.TLS)
 	p.driver.DiscardsOnClose = true
 	p.session = publication.New(publication.Config{Grant: p.grant, Stream: options.Config, Token: token, Seed: rand.Uint64()}, p.driver, p.handler)
+	p.session.LimitResendBuffer(options.GetResendLimit)
 	p.driver.Start(p.session)
 	context.AfterFunc(p.lifetime, p.driver.Stop)
 	go p.handler.refresher.run(p.lifetime, token, func(bool) string {

@@ -59,7 +59,7 @@ func TestMetricShowsThatANodeReachesNoCoordinator(t *testing.T) {
 
 func TestNodesExportTheMetricsOfAlertsAndDocs(t *testing.T) {
 	runInParallel(t, clusterCoreCount)
-	f := startSecureFixture(t, localcluster.Spec{Archives: 3})
+	f := startSecureFixture(t, localcluster.Spec{Archives: 3, Ingests: 1})
 	var exposition strings.Builder
 	for _, node := range f.Nodes {
 		exposition.WriteString(fetchExposition(t, node))

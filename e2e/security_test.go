@@ -171,6 +171,7 @@ func (f *secureFixture) testHTTPEndpoints(t *testing.T) {
 		{"POST", "/v1/nodes/unknown/decommission", "*", []auth.Scope{admin}, protocol.CodeBadRequest},
 		{"DELETE", "/v1/nodes/unknown/decommission", "*", []auth.Scope{admin}, protocol.CodeBadRequest},
 		{"GET", "/v1/matches/final/origins", "final", []auth.Scope{publish}, ""},
+		{"GET", "/v1/matches/final/publishable", "final", []auth.Scope{publish}, protocol.CodeEncoderActive},
 		{"POST", "/v1/matches/later/schedule", "later", []auth.Scope{publish}, ""},
 		{"DELETE", "/v1/nodes/relay-0", "*", []auth.Scope{admin}, protocol.CodeStaleRevision},
 	} {

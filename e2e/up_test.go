@@ -22,10 +22,10 @@ import (
 
 // upProcess is a running tuvalo up.
 type upProcess struct {
-	command *exec.Cmd
-	url     string
-	client  *client.Client
-	status  cluster.Status // at start
+	command      *exec.Cmd
+	url, rtmpURL string
+	client       *client.Client
+	status       cluster.Status // at start
 }
 
 // launchUp returns once tuvalo up has printed its URL, and sets no client or status.
@@ -41,11 +41,11 @@ func launchUp(t *testing.T, binary, dataDirectory string, flags ...string) *upPr
 	t.Cleanup(func() { _ = up.command.Wait() })
 	testenv.WaitUntil(t, testcluster.Timeout, func() error {
 		content := testenv.Must(os.ReadFile(output.Name()))(t)
-		submatches := regexp.MustCompile(`running at (\S+)\n`).FindSubmatch(content)
+		submatches := regexp.MustCompile(`running at (\S+)\nOBS publishes to (\S+) `).FindSubmatch(content)
 		if submatches == nil {
 			return fmt.Errorf("no URL in the output: %s", content)
 		}
-		up.url = string(submatches[1])
+		up.url, up.rtmpURL = string(submatches[1]), string(submatches[2])
 		return nil
 	})
 	return up
@@ -92,14 +92,22 @@ func TestUpServesDemoMatchesUntilInterrupted(t *testing.T) {
 	runInParallel(t, clusterCoreCount)
 	dataDirectory := t.TempDir()
 	up := startUp(t, testenv.BuildBinary(t, "tuvalo"), dataDirectory, "--relays=2", "--matches=2")
-	if count := len(up.status.Nodes); count != 8 {
-		t.Errorf("node count = %d, expected 1 coordinator, 2 origins, 3 archive nodes and 2 relays", count)
+	if count := len(up.status.Nodes); count != 9 {
+		t.Errorf("node count = %d, expected 1 coordinator, 2 origins, 3 archive nodes, 2 relays and 1 ingest node", count)
 	}
 	_, err := testcluster.RunBinary(t, nil, "up", "--listen=127.0.0.1:0", "--data-dir="+dataDirectory)
 	testenv.RequireErrorContains(t, err, "in use by another 'tuvalo up'")
 	_, err = testcluster.RunBinary(t, nil, "up", "--listen="+strings.TrimPrefix(up.url, "http://"))
 	testenv.RequireErrorContains(t, err, "address already in use")
 	up.requireDemoMatches(t, 2)
+	testenv.RequireNoError(t, up.stopWithSignal(t, syscall.SIGINT))
+}
+
+func TestUpReceivesRTMPAtItsPrintedURL(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
+	up := startUp(t, testenv.BuildBinary(t, "tuvalo"), t.TempDir(), "--relays=1", "--matches=0", "--rtmp-listen=127.0.0.1:0")
+	startRTMPSender(t, encodeLikeOBS(t, 60, "-g 30"), up.rtmpURL+"/final")
+	readBothTracks(t, watchWithSound(t, up.client, "final"), 1)
 	testenv.RequireNoError(t, up.stopWithSignal(t, syscall.SIGINT))
 }
 

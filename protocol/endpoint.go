@@ -6,3 +6,6 @@ import "strings"
 func NewEndpoint(node, httpURL, path string) Endpoint {
 	return Endpoint{Node: node, URL: "ws" + strings.TrimPrefix(httpURL, "http") + path}
 }
+
+// RTMPApplication is the path of an ingest node's URL.
+const RTMPApplication = "live"

@@ -28,10 +28,10 @@ func (c *credentialsCommand) Run(context.Context) error {
 	}
 	_, err = fmt.Printf(`Wrote %s. Node certificates are valid until %s; run this command again to renew them.
 
-  coordinator/ origin/ relay/ archive/   copy to that role's hosts, and pass as --credentials
-  ca.crt                                 public; pass to clients as --ca
-  token.key                              secret; signs tokens (game backend, 'tuvalo token')
-  ca.key                                 secret; keep it off the nodes
+  coordinator/ origin/ relay/ archive/ ingest/   copy to that role's hosts, and pass as --credentials
+  ca.crt                                         public; pass to clients as --ca
+  token.key                                      secret; signs tokens (game backend, 'tuvalo token')
+  ca.key                                         secret; keep it off the nodes
 `, c.OutputDirectory, expiry.Format(time.DateOnly))
 	return err
 }

@@ -91,6 +91,9 @@ func writeHealth(output io.Writer, status *cluster.Status) {
 	for _, problem := range health.Problems {
 		fmt.Fprintf(output, "%s: %s\n", problem.Summary, strings.Join(problem.Nodes, ", "))
 	}
+	for _, warning := range health.Warnings {
+		fmt.Fprintf(output, "%s: %s\n", warning.Summary, strings.Join(warning.Matches, ", "))
+	}
 	if quality := status.Quality; quality != nil {
 		fmt.Fprintf(output, "Viewers get %.1f frames per second and are frozen %.1f%% of the time.\n",
 			quality.FrameRate, 100*quality.FrozenRatio)

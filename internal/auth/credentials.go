@@ -41,7 +41,6 @@ const (
 )
 
 var (
-	allRoles        = []cluster.Role{cluster.RoleCoordinator, cluster.RoleOrigin, cluster.RoleRelay, cluster.RoleArchive}
 	defaultHosts    = []string{InternalServerName, "localhost", "127.0.0.1", "::1"}
 	hostNamePattern = regexp.MustCompile(`^(\*\.)?[A-Za-z0-9_-]{1,63}(\.[A-Za-z0-9_-]{1,63})*$`)
 )
@@ -70,7 +69,9 @@ func CreateCredentials(directory string, hosts []string) error {
 	if err != nil {
 		return err
 	}
-	for _, role := range allRoles {
+	// A role that an earlier release lacked gets the hosts of the others.
+	hosts = slices.Concat(hosts, readHosts(filepath.Join(directory, string(cluster.RoleCoordinator), nodeKeyPairFile)))
+	for _, role := range cluster.Roles {
 		roleDirectory := filepath.Join(directory, string(role))
 		if err := issuer.writeTrustFiles(roleDirectory); err != nil {
 			return err
@@ -183,14 +184,19 @@ func (i *issuer) writeTrustFiles(directory string) error {
 	return nil
 }
 
-func (i *issuer) writeNodeKeyPair(path string, role cluster.Role, hosts []string) error {
-	hosts = slices.Concat(defaultHosts, hosts)
-	if previous, err := readCertificate(path); err == nil {
-		hosts = append(hosts, previous.DNSNames...)
-		for _, address := range previous.IPAddresses {
+// readHosts returns the names and addresses of the certificate at path, if there is one.
+func readHosts(path string) (hosts []string) {
+	if certificate, err := readCertificate(path); err == nil {
+		hosts = certificate.DNSNames
+		for _, address := range certificate.IPAddresses {
 			hosts = append(hosts, address.String())
 		}
 	}
+	return hosts
+}
+
+func (i *issuer) writeNodeKeyPair(path string, role cluster.Role, hosts []string) error {
+	hosts = slices.Concat(defaultHosts, hosts, readHosts(path))
 	slices.Sort(hosts)
 
 	template := newTemplate(string(role), certificateLifetime)

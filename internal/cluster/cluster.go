@@ -17,9 +17,17 @@ const (
 	RoleOrigin      Role = "origin"
 	RoleRelay       Role = "relay"
 	RoleArchive     Role = "archive"
+	RoleIngest      Role = "ingest"
 )
 
-// Node is one process of the cluster. Its URLs are http or https, without a path.
+// Roles lists every role. It is read-only.
+var Roles = []Role{RoleCoordinator, RoleOrigin, RoleRelay, RoleArchive, RoleIngest}
+
+// IsStateless is true for the roles whose nodes no record names, so that they can be forgotten.
+func (r Role) IsStateless() bool { return r == RoleRelay || r == RoleIngest }
+
+// Node is one process of the cluster. Its URLs are http or https, without a path. An ingest
+// node has one listener besides its admin one, whose rtmp or rtmps URL is both PublicURL and InternalURL.
 type Node struct {
 	ID          string   `json:"id"`
 	Role        Role     `json:"role"`
@@ -172,7 +180,7 @@ type Load struct {
 	Standbys map[string]int `json:"standbys,omitempty"`
 }
 
-// MatchLoad is a relay's or origin's part in one match.
+// MatchLoad is a relay's, origin's or ingest node's part in one match.
 type MatchLoad struct {
 	Match       string `json:"match"`
 	ViewerCount int    `json:"viewer_count,omitempty"`
@@ -200,6 +208,8 @@ type MatchLoad struct {
 	AwaitsLedger bool `json:"awaits_ledger,omitempty"`
 	// Viewing covers a relay's own viewers in the last ten seconds. Only heartbeats have it.
 	Viewing *Viewing `json:"viewing,omitempty"`
+	// Warnings are an ingest node's, about the encoder's settings.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // ArchiveHealth is the state of an archive node's disk.

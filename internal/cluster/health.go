@@ -23,6 +23,12 @@ type NodeProblem struct {
 	Nodes   []string `json:"nodes"`
 }
 
+// MatchWarning names the matches that share a warning.
+type MatchWarning struct {
+	Summary string   `json:"summary"`
+	Matches []string `json:"matches"`
+}
+
 // Health is a coordinator's assessment of the cluster. Clients show it unchanged.
 type Health struct {
 	// Level is the worse of Watching and Saving, and at least HealthDegraded if there are Problems.
@@ -30,6 +36,8 @@ type Health struct {
 	Watching Verdict       `json:"watching"`
 	Saving   Verdict       `json:"saving"`
 	Problems []NodeProblem `json:"problems,omitempty"`
+	// Warnings concern the settings of encoders, so they do not affect Level.
+	Warnings []MatchWarning `json:"warnings,omitempty"`
 	// Failover says whether the cluster would survive the loss of its busiest relay.
 	// It is a prediction, so it does not affect Level.
 	Failover Verdict `json:"failover"`

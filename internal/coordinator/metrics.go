@@ -59,7 +59,7 @@ func (s *server) registerMetrics(registerer prometheus.Registerer) {
 		func(status *cluster.ReplicationStatus) int { return status.UnderReplicatedCount })
 	addReplicationGauge("tuvalo_coordinator_matches_with_lost_frames", "Matches of which saved frames are gone from every archive node.",
 		func(status *cluster.ReplicationStatus) int { return status.LostCount })
-	for _, role := range []cluster.Role{cluster.RoleCoordinator, cluster.RoleOrigin, cluster.RoleRelay, cluster.RoleArchive} {
+	for _, role := range cluster.Roles {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "tuvalo_coordinator_ready_nodes", Help: "Nodes that are live, ready and not draining.",
 			ConstLabels: prometheus.Labels{"node_role": string(role)},

@@ -69,6 +69,7 @@ func (s *server) newPublicHandler() http.Handler {
 	mux.Handle("DELETE /v1/matches/{match}",
 		s.requireScope(httpapi.GuardHandler(http.HandlerFunc(s.handleDeleteMatch), checkClientConnected), auth.ScopeAdmin))
 	handle("POST /v1/matches/{match}/publish", s.handlePublish, auth.ScopePublish)
+	handle("GET /v1/matches/{match}/publishable", s.handleCheckPublishable, auth.ScopePublish)
 	handle("POST /v1/matches/{match}/schedule", s.handleSchedule, auth.ScopePublish)
 	handle("POST /v1/matches/{match}/end", s.handleForcedEnd, auth.ScopePublish)
 	handle("GET /v1/matches/{match}/origins", s.handleListOrigins, auth.ScopePublish)

@@ -82,11 +82,8 @@ func (s *server) acquireEpoch(
 			match.Match, match.Incarnation, match.RequestID = id, table.chooseStartKey(lookup), requestID
 			match.ScheduledDelay = max(match.ScheduledDelay, delay)
 			match, err = s.startMatch(ctx, match, keyID)
-		case match.Ending || match.EndRequested:
-			err = protocol.Errorf(protocol.CodeMatchEnded, "match %q is ending; publish under a new match ID", id)
-		case !isPublishable(&match):
-			err = cmp.Or(lookup.Doubt, protocol.Errorf(protocol.CodeMatchEnded,
-				"match %q is %s; publish under a new match ID", id, match.State))
+		case checkNotEnded(lookup) != nil:
+			err = checkNotEnded(lookup)
 		case match.GetDelay() < delay:
 			err = protocol.Errorf(protocol.CodeBadRequest, "match %q has started with a delay of %v, which cannot change to %v",
 				id, match.GetDelay().Duration(), delay.Duration())

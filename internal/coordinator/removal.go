@@ -105,9 +105,9 @@ func (s *server) setDecommissioning(ctx context.Context, id string, isDecommissi
 }
 
 // commitNodeRefusal returns err. A final refusal changes the revision first, so that no other copy of the request takes effect.
-// A relay has no record, and needs none, because it can return after its removal.
+// A stateless node has no record, and needs none, because it can return after its removal.
 func (s *server) commitNodeRefusal(ctx context.Context, node cluster.Node, condition precondition, err error) error {
-	if condition == "" || node.Role == cluster.RoleRelay || err == nil || protocol.AsError(err).Code != protocol.CodeBadRequest {
+	if condition == "" || node.Role.IsStateless() || err == nil || protocol.AsError(err).Code != protocol.CodeBadRequest {
 		return err
 	}
 	return cmp.Or(s.updateNode(ctx, node, condition, func(*store.Node, map[string]store.Node) error { return nil }), err)

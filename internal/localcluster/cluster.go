@@ -47,7 +47,7 @@ func (n *Node) Wipe() error {
 type Cluster struct {
 	// Spec has CredentialsDirectory filled in if TLS is set.
 	Spec Spec
-	// Nodes holds coordinators, archive nodes, origins and relays, in that order.
+	// Nodes holds coordinators, archive nodes, origins, relays and ingest nodes, in that order.
 	Nodes []*Node
 	// ClientTLS trusts the public listeners. It and Minter are nil without TLS.
 	ClientTLS *tls.Config
@@ -136,6 +136,10 @@ func (c *Cluster) assignAddresses() error {
 			node.PublicURL = scheme + node.Public.String()
 		}
 		node.InternalURL = scheme + node.Internal.String()
+		if node.Role == cluster.RoleIngest {
+			node.PublicURL = strings.Replace(node.PublicURL, "http", "rtmp", 1)
+			node.InternalURL = node.PublicURL
+		}
 		node.AdminURL = scheme + node.Admin.String()
 		if auth.IsLoopbackHost(node.Admin.IP) {
 			node.AdminURL = "http://" + node.Admin.String()

@@ -15,7 +15,7 @@ type Spec struct {
 	// Directory holds each node's data directory and, under logs, its log file.
 	Directory string
 
-	Coordinators, Origins, Relays, Archives int
+	Coordinators, Origins, Relays, Archives, Ingests int
 	// RelayFanout is the number of children per relay, or 0 for the default.
 	RelayFanout int
 
@@ -82,5 +82,6 @@ func (s *Spec) listNodes() []NodeSpec {
 	addNodes(cluster.RoleArchive, s.Archives)
 	addNodes(cluster.RoleOrigin, s.Origins)
 	addNodes(cluster.RoleRelay, s.Relays)
+	addNodes(cluster.RoleIngest, s.Ingests)
 	return nodes
 }

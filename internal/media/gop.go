@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// slowJoinInterval is the keyframe interval above which joins wait noticeably. The
+	// SlowJoinInterval is the keyframe interval above which joins wait noticeably. The
 	// margin admits 60 frames at 29.97 frames per second.
-	slowJoinInterval = protocol.MaxFrameAge + 100*time.Millisecond
+	SlowJoinInterval = protocol.MaxFrameAge + 100*time.Millisecond
 	// maxSkippedDuration is how much video may be skipped in search of a keyframe.
 	maxSkippedDuration = time.Minute
 
@@ -43,7 +43,7 @@ func (m *gopMonitor) addPicture(p *picture, timestamp time.Duration, warn func(m
 		m.skippedCount++
 	}
 	switch {
-	case interval <= slowJoinInterval:
+	case interval <= SlowJoinInterval:
 	case isDelta && m.recoveryPointCount >= 2 && m.keyframeCount < 2:
 		return errNotJoinable
 	case p.skipReason != "" && interval > maxSkippedDuration:

@@ -59,13 +59,20 @@ type ReadOptions struct {
 // nil at its end. It skips to the next keyframe at the start and after damaged data. The tracks
 // are interleaved about as the input has them.
 func ReadFrames(input io.Reader, options ReadOptions) error {
+	return DemuxFrames(func(options container.Options, handle func(container.Packet) error) error {
+		return container.ReadPackets(input, options, handle)
+	}, options)
+}
+
+// DemuxFrames is ReadFrames for the packets of demux.
+func DemuxFrames(demux container.Demuxer, options ReadOptions) error {
 	if options.FrameRate != 0 && !isValidFrameRate(options.FrameRate) {
 		return fmt.Errorf("frame rate %v must be between 1 and %d", options.FrameRate, protocol.MaxFrameRate)
 	}
 	r := &reader{
 		ReadOptions: options, nominalFrameRate: defaultFrameRate, skipReason: startSkipReason, warnings: map[string]bool{},
 	}
-	err := container.ReadPackets(input, container.Options{OmitsAudio: options.OmitsAudio, OnWarning: r.warnOnce}, r.receivePacket)
+	err := demux(container.Options{OmitsAudio: options.OmitsAudio, OnWarning: r.warnOnce}, r.receivePacket)
 	if !r.hasFailed {
 		err = cmp.Or(r.emitPictures(true), err)
 	}

@@ -26,11 +26,11 @@ type Config struct {
 	ClusterID     string   `help:"Name that tells a cluster without credentials from others on its host (default: the addresses in --coordinators)." placeholder:"ID"`
 	Site          string   `help:"Region or rack of this node. Viewers use their site's relays." placeholder:"NAME"`
 
-	PublicListen      string `help:"Address for viewers and encoders (default: 127.0.0.1, port 8080 for a coordinator, 8081 origin, 8082 relay)." placeholder:"HOST:PORT"`
+	PublicListen      string `help:"Address for viewers and encoders (default: 127.0.0.1, port 8080 for a coordinator, 8081 origin, 8082 relay, 1935 ingest)." placeholder:"HOST:PORT"`
 	PublicAdvertise   string `help:"Address at which clients reach the public listener (default: the listen address)." placeholder:"HOST[:PORT]"`
 	InternalListen    string `help:"Address for other nodes (default: 127.0.0.1, port 7400 for a coordinator, 7401 origin, 7402 relay, 7403 archive)." placeholder:"HOST:PORT"`
 	InternalAdvertise string `help:"Address at which nodes reach the internal listener (default: the listen address)." placeholder:"HOST[:PORT]"`
-	AdminListen       string `help:"Address for metrics, health checks and pprof (default: 127.0.0.1, port 9400 for a coordinator, 9401 origin, 9402 relay, 9403 archive)." placeholder:"HOST:PORT"`
+	AdminListen       string `help:"Address for metrics, health checks and pprof (default: 127.0.0.1, port 9400 for a coordinator, 9401 origin, 9402 relay, 9403 archive, 9404 ingest)." placeholder:"HOST:PORT"`
 
 	Credentials string `help:"This role's subdirectory from 'tuvalo credentials'. Enables TLS and tokens; required for any address but loopback." placeholder:"DIR"`
 	PublicCert  string `help:"PEM certificate chain for the public listener, from an authority that browsers trust (default: the node certificate)." placeholder:"FILE"`

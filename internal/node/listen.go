@@ -19,14 +19,20 @@ const (
 	publicBasePort   = 8080
 	internalBasePort = 7400
 	adminBasePort    = 9400
+	// RTMPPort replaces an ingest node's default public port.
+	RTMPPort = 1935
 )
 
 var portOffsets = map[cluster.Role]int{
-	cluster.RoleCoordinator: 0, cluster.RoleOrigin: 1, cluster.RoleRelay: 2, cluster.RoleArchive: 3,
+	cluster.RoleCoordinator: 0, cluster.RoleOrigin: 1, cluster.RoleRelay: 2, cluster.RoleArchive: 3, cluster.RoleIngest: 4,
 }
 
 func getDefaultAddress(basePort int, role cluster.Role) string {
-	return "127.0.0.1:" + strconv.Itoa(basePort+portOffsets[role])
+	port := basePort + portOffsets[role]
+	if role == cluster.RoleIngest && basePort == publicBasePort {
+		port = RTMPPort
+	}
+	return "127.0.0.1:" + strconv.Itoa(port)
 }
 
 func getScheme(security *auth.Security) string {
@@ -48,24 +54,21 @@ func RequireLoopbackOrCredentials(security *auth.Security, flag, host string) er
 // openListeners sets the listeners and the URLs of rt.Self.
 func (rt *Runtime) openListeners(config *Config) (err error) {
 	scheme := getScheme(rt.Security) + "://"
-	if rt.InternalListener, err = rt.listen("internal", config.InternalListen, internalBasePort); err != nil {
-		return err
+	var internalAddress, publicAddress string
+	if rt.Self.Role != cluster.RoleIngest {
+		rt.InternalListener, internalAddress, err = rt.listenAndAdvertise("internal", config.InternalListen, config.InternalAdvertise, internalBasePort)
+		rt.Self.InternalURL = scheme + internalAddress
 	}
-	internalAddress, err := rt.resolveAdvertised("internal", config.InternalAdvertise, rt.InternalListener)
+	if err == nil && rt.Self.Role != cluster.RoleArchive {
+		rt.PublicListener, publicAddress, err = rt.listenAndAdvertise("public", config.PublicListen, config.PublicAdvertise, publicBasePort)
+		rt.Self.PublicURL = scheme + publicAddress
+	}
 	if err != nil {
 		return err
 	}
-	rt.Self.InternalURL = scheme + internalAddress
-
-	if rt.Self.Role != cluster.RoleArchive {
-		if rt.PublicListener, err = rt.listen("public", config.PublicListen, publicBasePort); err != nil {
-			return err
-		}
-		publicAddress, err := rt.resolveAdvertised("public", config.PublicAdvertise, rt.PublicListener)
-		if err != nil {
-			return err
-		}
-		rt.Self.PublicURL = scheme + publicAddress
+	if rt.Self.Role == cluster.RoleIngest {
+		rt.Self.PublicURL = strings.Replace(scheme, "http", "rtmp", 1) + publicAddress
+		rt.Self.InternalURL, internalAddress = rt.Self.PublicURL, publicAddress
 	}
 
 	if rt.adminListener, err = rt.listen("admin", config.AdminListen, adminBasePort); err != nil {
@@ -81,6 +84,14 @@ func (rt *Runtime) openListeners(config *Config) (err error) {
 		rt.Self.AdminURL = scheme + address.String()
 	}
 	return nil
+}
+
+func (rt *Runtime) listenAndAdvertise(name, address, advertised string, basePort int) (*net.TCPListener, string, error) {
+	listener, err := rt.listen(name, address, basePort)
+	if err == nil {
+		advertised, err = rt.resolveAdvertised(name, advertised, listener)
+	}
+	return listener, advertised, err
 }
 
 func getTCPAddress(listener net.Listener) *net.TCPAddr { return listener.Addr().(*net.TCPAddr) }

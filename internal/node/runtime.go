@@ -39,7 +39,7 @@ type Runtime struct {
 	Identities *cluster.IdentitySet
 	// IsIdentifiedByAddresses is true for a coordinator without credentials and --cluster-id.
 	IsIdentifiedByAddresses bool
-	// An archive node has no PublicListener.
+	// An archive node has no PublicListener, and an ingest node no InternalListener.
 	PublicListener, InternalListener *net.TCPListener
 	// Membership is nil on coordinators. It keeps running during a drain.
 	Membership *membership.Agent

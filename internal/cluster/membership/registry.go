@@ -13,7 +13,7 @@ import (
 const (
 	// MaxNodeCount is several times the nodes of a cluster at ten times the target.
 	MaxNodeCount = 10_000
-	// deadRelayRetention bounds the registry when relay IDs are never reused.
+	// deadRelayRetention bounds the registry when the IDs of stateless nodes are never reused.
 	deadRelayRetention = time.Hour
 	// isolationGap is the silence of all other nodes that makes a registry
 	// conclude that it was itself paused or partitioned.
@@ -86,7 +86,7 @@ func NewRegistry(now time.Duration, selfID string, generation uint64, relayFanou
 }
 
 // HandleHeartbeat records heartbeat and returns what its sender does not know.
-// Of two processes with one ID, the later one wins once it has started, and the earlier is refused. Only a relay
+// Of two processes with one ID, the later one wins once it has started, and the earlier is refused. Only a stateless node
 // loses its ID to another role, so that no certificate can displace a node that holds data.
 func (r *Registry) HandleHeartbeat(now time.Duration, heartbeat *Heartbeat) (HeartbeatReply, error) {
 	r.mutex.Lock()
@@ -100,7 +100,7 @@ func (r *Registry) HandleHeartbeat(now time.Duration, heartbeat *Heartbeat) (Hea
 	case entry == nil:
 		entry = &registration{}
 		r.nodes[heartbeat.ID] = entry
-	case entry.Role != heartbeat.Role && entry.Role != cluster.RoleRelay:
+	case entry.Role != heartbeat.Role && !entry.Role.IsStateless():
 		return HeartbeatReply{}, protocol.Errorf(protocol.CodeForbidden,
 			"node ID %q belongs to the %s node at %s; choose another --id, or run 'tuvalo remove-node' first",
 			heartbeat.ID, entry.Role, entry.InternalURL)
@@ -184,7 +184,7 @@ func (r *Registry) expireNodes(now time.Duration) {
 			node := entry.Node
 			node.Live = false
 			r.setNode(entry, node)
-		case entry.Role == cluster.RoleRelay && silence > deadRelayRetention:
+		case entry.Role.IsStateless() && silence > deadRelayRetention:
 			r.deleteNode(id)
 		}
 	}

@@ -29,7 +29,9 @@ type Input struct {
 
 // AssessCluster requires each node's State to be that of GetNodeState.
 func AssessCluster(input Input) cluster.Health {
-	health := cluster.Health{Problems: listProblems(input.Nodes), Failover: assessFailover(input.Nodes)}
+	health := cluster.Health{
+		Problems: listProblems(input.Nodes), Warnings: listWarnings(input.Nodes), Failover: assessFailover(input.Nodes),
+	}
 	if input.IsComplete && !input.IsIsolated {
 		nodes := summarizeNodes(input.Nodes)
 		health.Watching, health.Saving = assessWatching(input, nodes), assessSaving(input, nodes)

@@ -2,6 +2,7 @@ package health
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -41,7 +42,7 @@ func GetNodeState(node *cluster.NodeStatus) string {
 		return stateDecommissioning
 	case !node.Ready:
 		return stateUnready
-	case (node.Role == cluster.RoleRelay || node.Role == cluster.RoleOrigin) && (node.Load.Full || node.Load.Utilization >= 1):
+	case (node.Role.IsStateless() || node.Role == cluster.RoleOrigin) && (node.Load.Full || node.Load.Utilization >= 1):
 		return stateFull
 	case node.SlowLagMillis > 0:
 		return stateSlow
@@ -99,6 +100,23 @@ func summarizeNodes(nodes []cluster.NodeStatus) *nodeSummary {
 
 func hasStarvedViewers(load cluster.MatchLoad) bool {
 	return load.State == protocol.StateStarved && load.ViewerCount > 0
+}
+
+// listWarnings groups the matches by the warnings of their ingest nodes.
+func listWarnings(nodes []cluster.NodeStatus) (warnings []cluster.MatchWarning) {
+	matchesBySummary := map[string][]string{}
+	for _, node := range nodes {
+		for _, load := range node.Load.Matches {
+			for _, summary := range load.Warnings {
+				matchesBySummary[summary] = append(matchesBySummary[summary], load.Match)
+			}
+		}
+	}
+	for _, summary := range slices.Sorted(maps.Keys(matchesBySummary)) {
+		matches := slices.Compact(slices.Sorted(slices.Values(matchesBySummary[summary])))
+		warnings = append(warnings, cluster.MatchWarning{Summary: summary, Matches: matches})
+	}
+	return warnings
 }
 
 // listProblems groups the nodes by problem, the most urgent first. relay-2 precedes relay-19.

@@ -13,7 +13,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/localcluster"
+	"tuvalo.example/spectator/protocol"
 )
 
 const (
@@ -74,8 +76,8 @@ func serveDemo(ctx context.Context, config Config, local *localcluster.Cluster, 
 		group.Go(func() { matches.runSeries(ctx, number) })
 	}
 	matches.waitUntilLive(ctx, config.Matches)
-	logger.Printf("Tuvalo is running at %s\n%d nodes, %d demo matches; logs are in %s\nPress Ctrl-C to stop.",
-		local.CoordinatorURLs()[0], len(local.Nodes), config.Matches, local.LogDirectory())
+	logger.Printf("Tuvalo is running at %s\n%s\n%d nodes, %d demo matches; logs are in %s\nPress Ctrl-C to stop.",
+		local.CoordinatorURLs()[0], describeIngest(local), len(local.Nodes), config.Matches, local.LogDirectory())
 	if config.Credentials != "" {
 		logger.Printf("Browsers do not trust this cluster's certificate. Accept it when asked, or import %s as an authority.",
 			filepath.Join(config.Credentials, "ca.crt"))
@@ -86,6 +88,16 @@ func serveDemo(ctx context.Context, config Config, local *localcluster.Cluster, 
 	<-ctx.Done()
 	group.Wait()
 	return nil
+}
+
+func describeIngest(local *localcluster.Cluster) string {
+	nodes, streamKey := local.ListNodes(cluster.RoleIngest), "MATCH"
+	if len(nodes) == 0 {
+		return "RTMP is off, because --credentials has no ingest directory; run 'tuvalo credentials' again to add it."
+	} else if local.Spec.TLS {
+		streamKey += "?token=TOKEN"
+	}
+	return fmt.Sprintf("OBS publishes to %s/%s with the stream key %s", nodes[0].PublicURL, protocol.RTMPApplication, streamKey)
 }
 
 // superviseNode restarts node after every exit, so that a user can try a kill or a drain repeatedly.

@@ -121,6 +121,9 @@ func newCodecError(description string) error {
 // ErrTruncated means that the input ends within a frame or another element of its container.
 var ErrTruncated = errors.New("input is truncated")
 
+// Demuxer is ReadPackets for an input that it has already.
+type Demuxer = func(options Options, handle func(Packet) error) error
+
 // ReadPackets identifies the format of input and passes each packet to handle. It returns
 // nil at the end of input, and any error of handle unchanged.
 func ReadPackets(input io.Reader, options Options, handle func(Packet) error) error {

@@ -2,6 +2,7 @@ package container
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -28,6 +29,9 @@ const (
 	// Layouts of a multitrack packet.
 	flvOneTrack, flvManyCodecs = 0, 2
 )
+
+// flvCodecNames has the unsupported codecs of the original format. The last is an unofficial extension.
+var flvCodecNames = map[byte]string{2: "Sorenson H.263", 3: "Screen video", 4: "VP6", 5: "VP6", 12: "H.265"}
 
 var errFLVDamage = errors.New("the FLV container is damaged")
 
@@ -68,6 +72,33 @@ func readFLV(input stream, handle packetHandler) error {
 		isAligned = !isDamaged
 	}
 	return nil
+}
+
+// FLVTag is an audio or video tag outside a file, as RTMP carries it.
+type FLVTag struct {
+	IsVideo bool
+	// Milliseconds is the decode time.
+	Milliseconds int64
+	Body         []byte
+}
+
+// ReadFLVTags is ReadPackets for the tags that readTag returns before io.EOF.
+func ReadFLVTags(readTag func() (FLVTag, error), options Options, handle func(Packet) error) error {
+	for d := (&flvDemuxer{input: stream{Options: options}, handle: handle}); ; {
+		tag, err := readTag()
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+		case tag.IsVideo:
+			err = d.handleVideoTag(tag.Body, int(tag.Milliseconds))
+		default:
+			err = d.handleAudioTag(tag.Body, int(tag.Milliseconds))
+		}
+		if err != nil {
+			return err
+		}
+	}
 }
 
 // isFLVHeader reports whether header, of flvTagHeaderSize bytes, can start a file or a tag.
@@ -173,7 +204,7 @@ func splitFLVVideo(body []byte) ([]flvPart, error) {
 	case isCommand:
 		return nil, nil
 	case body[0]&enhancedFlag == 0 && codecID != flvCodecAVC:
-		return []flvPart{{packetType: flvPacketFrames, codecTag: fmt.Sprint(codecID)}}, nil
+		return []flvPart{{packetType: flvPacketFrames, codecTag: cmp.Or(flvCodecNames[codecID], fmt.Sprint(codecID))}}, nil
 	case body[0]&enhancedFlag == 0:
 		part := flvPart{codecTag: "avc1", packetType: fields.ReadUint8()}
 		if part.packetType != flvPacketFrames {

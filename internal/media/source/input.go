@@ -51,7 +51,7 @@ var ErrPipeClosed = errors.New("the pipe was closed")
 // inputSource reads ahead in a goroutine, so that the pacer sees when each frame arrives.
 type inputSource struct {
 	name        string
-	input       io.ReadCloser
+	closeInput  func()
 	openedAt    time.Time
 	onWarning   func(message string)
 	limiter     media.RateLimiter // keeps a backlog within the origin's limits
@@ -115,25 +115,54 @@ func getEndError(input io.Reader) error {
 }
 
 func openInput(ctx context.Context, name string, input io.ReadCloser, options InputOptions) (Source, error) {
-	readCtx, stopReading := context.WithCancel(context.WithoutCancel(ctx))
 	s := &inputSource{
-		name: name, input: input, openedAt: time.Now(),
-		onWarning:   func(message string) { options.OnWarning(name + ": " + message) },
-		stopReading: stopReading, arrived: make(chan struct{}, 1), taken: make(chan struct{}, 1),
+		name: name, queue: frameQueue{maxByteCount: maxQueuedBytes},
+		closeInput: func() { _ = input.Close() }, // it was only read
+		onWarning:  func(message string) { options.OnWarning(name + ": " + message) },
 	}
-	go func() {
+	return s.start(ctx, func(readOptions media.ReadOptions) error {
 		endErr := getEndError(input)
-		err := media.ReadFrames(input, media.ReadOptions{
-			FrameRate: options.FrameRate, OmitsAudio: options.OmitsAudio, OnWarning: s.onWarning,
-			MayBeCut: errors.Is(endErr, ErrPipeClosed) && !options.EndsAtEOF,
-			OnFrame:  func(frame media.Frame) error { return s.enqueueFrame(readCtx, frame) },
-		})
+		readOptions.FrameRate, readOptions.OmitsAudio = options.FrameRate, options.OmitsAudio
+		readOptions.MayBeCut = errors.Is(endErr, ErrPipeClosed) && !options.EndsAtEOF
+		err := media.ReadFrames(input, readOptions)
 		if errors.Is(err, container.ErrTruncated) && errors.Is(endErr, ErrPipeClosed) {
 			err = fmt.Errorf("%w, because %w", err, endErr)
 		}
+		return cmp.Or(err, endErr)
+	})
+}
+
+// Stream is an input whose packets a protocol delivers. It ends as a pipe does.
+type Stream struct {
+	Demux container.Demuxer
+	// Stop makes Demux return soon.
+	Stop func()
+	// MaxQueuedBytes bounds the frames that are read ahead.
+	MaxQueuedBytes int
+	OnWarning      func(message string)
+}
+
+// OpenStream is OpenFile for a Stream.
+func OpenStream(ctx context.Context, name string, stream Stream) (Source, error) {
+	s := &inputSource{
+		name: name, queue: frameQueue{maxByteCount: stream.MaxQueuedBytes}, closeInput: stream.Stop, onWarning: stream.OnWarning,
+	}
+	return s.start(ctx, func(options media.ReadOptions) error {
+		return cmp.Or(media.DemuxFrames(stream.Demux, options), ErrPipeClosed)
+	})
+}
+
+// start runs readFrames, which returns the cause of readErr, and probes its first frames.
+func (s *inputSource) start(ctx context.Context, readFrames func(media.ReadOptions) error) (Source, error) {
+	readCtx, stopReading := context.WithCancel(context.WithoutCancel(ctx))
+	s.openedAt, s.stopReading, s.arrived, s.taken = time.Now(), stopReading, make(chan struct{}, 1), make(chan struct{}, 1)
+	go func() {
+		err := readFrames(media.ReadOptions{
+			OnWarning: s.onWarning, OnFrame: func(frame media.Frame) error { return s.enqueueFrame(readCtx, frame) },
+		})
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.readErr = &InputError{name, cmp.Or(err, endErr)}
+		s.readErr = &InputError{s.name, err}
 		wait.Notify(s.arrived)
 	}()
 	if err := s.probeInput(ctx); err != nil {
@@ -215,7 +244,7 @@ func (s *inputSource) GetOptions() client.PublishOptions {
 
 func (s *inputSource) Close() {
 	s.stopReading()
-	_ = s.input.Close() // it was only read
+	s.closeInput()
 }
 
 func (s *inputSource) startEpoch(protocol.Grant) {

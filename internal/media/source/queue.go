@@ -15,16 +15,16 @@ const (
 	maxQueuedBytes    = 64 << 20
 )
 
-// frameQueue merges the tracks of an input by timestamp. The zero value is ready to use.
+// frameQueue merges the tracks of an input by timestamp.
 type frameQueue struct {
-	video, audio []media.Frame
-	byteCount    int
+	video, audio            []media.Frame
+	byteCount, maxByteCount int
 }
 
 func (q *frameQueue) isEmpty() bool { return len(q.video)+len(q.audio) == 0 }
 
 func (q *frameQueue) isFull() bool {
-	return len(q.video) >= maxQueuedPictures || len(q.audio) >= maxQueuedAudio || q.byteCount >= maxQueuedBytes
+	return len(q.video) >= maxQueuedPictures || len(q.audio) >= maxQueuedAudio || q.byteCount >= q.maxByteCount
 }
 
 func (q *frameQueue) addFrame(frame media.Frame) {

@@ -1,5 +1,5 @@
 // Package source feeds a publisher in real time from the synthetic encoder, a
-// file or a pipe.
+// file, a pipe or a network stream.
 package source
 
 import (

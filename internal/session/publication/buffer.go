@@ -14,7 +14,12 @@ type resendBuffer struct {
 	// droppedThrough is the sequence before that of frames[0].
 	droppedThrough uint32
 	byteCount      int
+	// getByteLimit may be nil.
+	getByteLimit func() int
 }
+
+// LimitResendBuffer makes the session keep at most getByteLimit() bytes of frames, unless getByteLimit is nil.
+func (s *Session) LimitResendBuffer(getByteLimit func() int) { s.buffer.getByteLimit = getByteLimit }
 
 func (b *resendBuffer) append(frame protocol.Frame) {
 	b.frames = append(b.frames, frame)
@@ -23,10 +28,14 @@ func (b *resendBuffer) append(frame protocol.Frame) {
 
 // trim drops the expired frames up to savedThrough, and those beyond the limits.
 func (b *resendBuffer) trim(now time.Duration, savedThrough uint32) {
+	byteLimit := protocol.MaxResendBytes
+	if b.getByteLimit != nil {
+		byteLimit = min(byteLimit, b.getByteLimit())
+	}
 	for len(b.frames) > 0 {
 		oldest := &b.frames[0]
 		isNeeded := oldest.Sequence > savedThrough || now-oldest.CaptureTime <= protocol.MaxFrameAge
-		if isNeeded && b.byteCount <= protocol.MaxResendBytes && len(b.frames) <= protocol.MaxResendFrameCount {
+		if isNeeded && b.byteCount <= byteLimit && len(b.frames) <= protocol.MaxResendFrameCount {
 			return
 		}
 		b.byteCount -= len(oldest.Payload)

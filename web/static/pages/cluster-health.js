@@ -5,7 +5,7 @@ import { createElement, getElement, updateChildren } from './dom.js';
 /**
  * @typedef {{level: string, summary: string}} Verdict
  * @typedef {{level: string, watching: Verdict, saving: Verdict, failover: Verdict,
- *   problems?: {summary: string, nodes: string[]}[]}} Health
+ *   problems?: {summary: string, nodes: string[]}[], warnings?: {summary: string, matches: string[]}[]}} Health
  */
 
 /** @type {Record<string, {label: string, severity: string}>} */
@@ -31,11 +31,12 @@ function createVerdict(title, { level, summary }) {
 }
 
 /** @param {Health} health */
-export function showHealth({ level, watching, saving, failover, problems = [] }) {
+export function showHealth({ level, watching, saving, failover, problems = [], warnings = [] }) {
   showOverallLevel(level);
   updateChildren(getElement('verdicts'),
     [createVerdict('Watching', watching), createVerdict('Saving', saving), createVerdict('Failover', failover)]);
-  getElement('problems').hidden = problems.length === 0;
-  updateChildren(getElement('problems'), problems.map(({ summary, nodes }) =>
-    createElement('p', '', createElement('strong', 'warning', `${summary}: `), nodes.join(', '))));
+  const findings = [...problems, ...warnings];
+  getElement('problems').hidden = findings.length === 0;
+  updateChildren(getElement('problems'), findings.map((finding) => createElement('p', '',
+    createElement('strong', 'warning', `${finding.summary}: `), ('nodes' in finding ? finding.nodes : finding.matches).join(', '))));
 }

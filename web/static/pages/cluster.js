@@ -88,7 +88,8 @@ function createArchiveRow(node) {
 }
 
 /** @param {NodeStatus} node */
-function createOriginOrCoordinatorRow(node) {
+function createOtherNodeRow(node) {
+  if (node.role === 'ingest') return createNodeRow(node, [formatCount(node.load.matches?.length ?? 0, 'RTMP stream')]);
   const encoderCount = node.load.matches?.filter(({ publishing, silent }) => publishing && !silent).length ?? 0;
   return createNodeRow(node, node.role === 'origin' ? [formatCount(encoderCount, 'active encoder')] : []);
 }
@@ -155,7 +156,7 @@ function showStatus({ health, nodes, quality, match_quality: qualityByMatch = {}
   showRows('relays', relays.map(createRelayRow), 'No relays.');
   showRows('archives', listNodes('archive').map(createArchiveRow), 'No archive nodes, so nothing is saved.');
   showRows('drops', createDropRows(liveRelays), hasReport('relay') ? 'None since the relays started.' : 'Unknown.');
-  showRows('other-nodes', [...listNodes('origin'), ...listNodes('coordinator')].map(createOriginOrCoordinatorRow), 'No origins.');
+  showRows('other-nodes', ['origin', 'ingest', 'coordinator'].flatMap(listNodes).map(createOtherNodeRow), 'No origins.');
 }
 
 /** Removes what the previous token was allowed to see. */
