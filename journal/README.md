@@ -134,6 +134,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [One rule for an input's timestamps](timeline-rule.md)
 - [Sound from files and pipes](input-audio.md)
 - [B-frames from files and pipes](input-b-frames.md)
+- [RTMP ingest](rtmp-ingest.md)
 
 ## Browsers
 

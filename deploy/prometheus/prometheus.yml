@@ -15,4 +15,4 @@ scrape_configs:
     authorization:
       credentials_file: /etc/prometheus/tuvalo-token
     static_configs:
-      - targets: ["10.0.0.1:9400", "10.0.1.1:9401", "10.0.2.1:9402", "10.0.3.1:9403"]
+      - targets: ["10.0.0.1:9400", "10.0.1.1:9401", "10.0.2.1:9402", "10.0.3.1:9403", "10.0.4.1:9404"]

@@ -83,7 +83,7 @@ func TestPrivateKeysStayWithTheirOwners(t *testing.T) {
 		}
 		return err
 	}))
-	expected := []string{"archive/node.pem", "ca.key", "coordinator/assignment.key", "coordinator/node.pem", "origin/node.pem", "relay/node.pem", "token.key"}
+	expected := []string{"archive/node.pem", "ca.key", "coordinator/assignment.key", "coordinator/node.pem", "ingest/node.pem", "origin/node.pem", "relay/node.pem", "token.key"}
 	if !slices.Equal(keyFiles, expected) {
 		t.Errorf("private keys are in %v, expected %v", keyFiles, expected)
 	}
@@ -254,4 +254,15 @@ func TestMinterFollowsARotatedKey(t *testing.T) {
 		token := testenv.Must(current.minter.Mint(ScopeWatch, "final", time.Hour))(t)
 		testenv.RequireNoError(t, next.relay.VerifyToken(token, ScopeWatch, "final"))
 	})
+}
+
+func TestIngestCredentialsAreAddedWithEarlierHostsAndReachOnlyCoordinators(t *testing.T) {
+	f := newFixture(t, "old.example")
+	testenv.RequireNoError(t, os.RemoveAll(filepath.Join(f.directory, string(cluster.RoleIngest))))
+	testenv.RequireNoError(t, CreateCredentials(f.directory, nil))
+	ingest := testenv.Must(LoadRole(f.directory, cluster.RoleIngest))(t)
+	testenv.Must(runHandshake(ingest.PublicServerTLS(), f.newViewerTLS(t, "old.example")))(t)
+	testenv.Must(runHandshake(f.coordinator.InternalServerTLS(), ingest.InternalClientTLS(cluster.RoleCoordinator)))(t)
+	_, err := runHandshake(f.relay.InternalServerTLS(), ingest.InternalClientTLS(cluster.RoleRelay))
+	testenv.RequireErrorContains(t, err, "only coordinators accept")
 }

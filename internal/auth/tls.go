@@ -3,6 +3,7 @@ package auth
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -41,6 +42,14 @@ func (s *Security) InternalServerTLS() *tls.Config {
 	config := newServerTLS(s.nodeCertificate)
 	config.ClientAuth = tls.RequireAndVerifyClientCert
 	config.ClientCAs = s.authority
+	if s.assignmentPrivateKey == nil { // an ingest node only sends heartbeats, so its key must reach no video
+		config.VerifyConnection = func(state tls.ConnectionState) error {
+			if state.PeerCertificates[0].Subject.CommonName == string(cluster.RoleIngest) {
+				return errors.New("client certificate has role \"ingest\", which only coordinators accept")
+			}
+			return nil
+		}
+	}
 	return config
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 func TestStreamKeys(t *testing.T) {
-	for key, expected := range map[string][2]string{"final": {"final", ""}, " final?token=a.b-c_d\n": {"final", "a.b-c_d"}} {
+	for expected, key := range map[[2]string]string{{"final", ""}: "final", {"final", "a.b-c_d"}: " final?token=a.b-c_d\n"} {
 		if match, token, err := parseStreamKey(rtmp.Request{Application: "live", StreamKey: key}); err != nil || [2]string{match, token} != expected {
 			t.Errorf("%q gives %q, %q and %v; expected %q", key, match, token, err, expected)
 		}

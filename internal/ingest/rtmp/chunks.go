@@ -3,6 +3,7 @@ package rtmp
 import (
 	"bufio"
 	"encoding/binary"
+	"errors"
 	"io"
 
 	"github.com/bluenviron/gortmplib/pkg/message"
@@ -67,7 +68,7 @@ func (r *chunkReader) readMessage() (rawMessage, error) {
 		}
 		start := len(stream.body)
 		stream.body = stream.body[:start+min(stream.size-start, r.chunkSize)]
-		if _, err := io.ReadFull(r.input, stream.body[start:]); err == io.ErrUnexpectedEOF { //nolint:errorlint // it is never wrapped
+		if _, err := io.ReadFull(r.input, stream.body[start:]); errors.Is(err, io.ErrUnexpectedEOF) {
 			return rawMessage{}, io.EOF
 		} else if err != nil {
 			return rawMessage{}, err

@@ -89,10 +89,12 @@ func (c *Config) buildSpec(binary string, listen addresses) localcluster.Spec {
 			if c.Credentials != "" {
 				spec.Arguments = append(spec.Arguments, "--public-cert="+filepath.Join(c.Credentials, string(cluster.RoleRelay), "node.pem"))
 			}
-			if spec.Role == cluster.RoleCoordinator {
+			switch spec.Role {
+			case cluster.RoleCoordinator:
 				spec.Public = listen.api
-			} else if spec.Role == cluster.RoleIngest {
+			case cluster.RoleIngest:
 				spec.Public = listen.rtmp
+			default:
 			}
 		},
 	}
