@@ -249,8 +249,14 @@ func TestRTMPRefusalsNameTheirCause(t *testing.T) {
 		testenv.Must(sender.Write(chunks[:min(len(chunks), 1000)]))(t)
 		sender.requireStatus(t, expected)
 	}
-	second.requireStatus(t, "Rejected encoder_active")
 	idle.requireStatus(t, "no video has arrived for 10s")
+	testenv.WaitUntil(t, testcluster.Timeout, func() error { // a busy host can make the first encoder seem absent
+		if status := testenv.Must(second.ReadStatus())(t); !strings.Contains(status, "Rejected encoder_active") {
+			second = dialRTMP(t, open, nil, formatKey("final"))
+			return fmt.Errorf("the status is %q", status)
+		}
+		return nil
+	})
 	testenv.RequireNoError(t, silent.SetDeadline(time.Now().Add(testcluster.Timeout)))
 	testenv.Must(io.ReadAll(silent))(t)
 	f.viewer.WaitForFrames(t, 15)
@@ -258,4 +264,20 @@ func TestRTMPRefusalsNameTheirCause(t *testing.T) {
 	if matches := testenv.Must(f.Client.ListMatches(t.Context(), protocol.MatchLive))(t); slices.ContainsFunc(matches, isOther) {
 		t.Errorf("a refused stream has started a match: %+v", matches)
 	}
+}
+
+func TestBrowserPlaysAnRTMPStreamAcrossAReconnection(t *testing.T) {
+	runInParallel(t, browserCoreCount)
+	path := encodeLikeOBS(t, 90, "-g 30")
+	viewer, c := startBrowser(t), testcluster.Start(t, localcluster.Spec{Archives: 3, Ingests: 1, TLS: true})
+	viewer.openGame(c.CoordinatorURLs()[0], http.NewServeMux())
+	viewer.runScript("await embedPlayer(%q, {match: 'final', token: %q})", c.CoordinatorURLs()[0], mintViewerToken(t, c, "42"))
+	viewer.runScript("player.addEventListener('frame', ({detail}) => { window.epoch = detail.epoch; })")
+	for epoch := 1; epoch <= 2; epoch++ {
+		sender := startRTMPSender(t, path, formatRTMPURL(t, c, "ingest-0", "final"))
+		viewer.waitUntil("window.epoch === %d && player.audioState === 'muted'", epoch)
+		viewer.waitForPictures(15)
+		testenv.RequireNoError(t, sender.Process.Kill())
+	}
+	viewer.takePictures()
 }

@@ -84,7 +84,7 @@ func (s *server) serveStream(ctx context.Context, c *connection, request rtmp.Re
 }
 
 // waitUntilPublishable precedes the first frame. An encoder shows a refusal only then, and a first
-// keyframe that waited for a hung predecessor would be too old for viewers. Without an answer
+// keyframe that waited for a hung predecessor would be too old for viewers. If no answer comes,
 // it returns nil, so that the stream waits for the coordinators instead of being refused.
 func waitUntilPublishable(ctx context.Context, clusterClient *client.Client, match string) error {
 	const pollInterval = 200 * time.Millisecond
@@ -92,13 +92,17 @@ func waitUntilPublishable(ctx context.Context, clusterClient *client.Client, mat
 	defer cancel()
 	for deadline := time.Now().Add(publish.TakeoverTimeout); ; {
 		err := clusterClient.CheckPublishable(ctx, match)
-		if err == nil || protocol.AsError(err).IsRetryable() {
+		if err == nil {
 			return nil
 		}
-		isActive := protocol.AsError(err).Code == protocol.CodeEncoderActive
-		if !isActive || time.Now().After(deadline) || wait.Sleep(ctx, pollInterval) != nil {
-			return err
+		refusal := protocol.AsError(err)
+		mayChange := refusal.IsRetryable() || refusal.Code == protocol.CodeEncoderActive
+		if mayChange && time.Now().Before(deadline) && wait.Sleep(ctx, pollInterval) == nil {
+			continue
+		} else if refusal.IsRetryable() {
+			return nil
 		}
+		return err
 	}
 }
 
