@@ -281,3 +281,18 @@ func TestBrowserPlaysAnRTMPStreamAcrossAReconnection(t *testing.T) {
 	}
 	viewer.takePictures()
 }
+
+func TestRTMPStreamGetsTheDelayOfItsSchedule(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
+	const delay = 3 * time.Second
+	path := encodeLikeOBS(t, 60, "-g 30")
+	c := testcluster.Start(t, localcluster.Spec{Archives: 3, Ingests: 1, TLS: true})
+	testenv.Must(c.RunCommand(t, "schedule", "--match=final", "--delay="+delay.String()))(t)
+	viewer, startTime := watchWithSound(t, newViewerClient(t, c, mintViewerToken(t, c, "42")), "final"), time.Now()
+	startRTMPSender(t, path, formatRTMPURL(t, c, "ingest-0", "final"))
+	testenv.Must(viewer.ReadFrame(testcluster.NewContext(t)))(t)
+	if elapsed := time.Since(startTime); elapsed < delay {
+		t.Errorf("the first frame arrived after %v; expected at least %v", elapsed, delay)
+	}
+	readBothTracks(t, viewer, 1)
+}
