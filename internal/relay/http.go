@@ -19,7 +19,8 @@ const replayMemoryShare = 0.25
 // startHTTP serves the API, the pages and recordings on the viewers' listener.
 // stop waits briefly for the responses in progress.
 func (r *relay) startHTTP(ctx context.Context, cacheMiB uint32) (stop func()) {
-	listener := r.Engine.ListenForHTTP(r.PublicListener.Addr())
+	listener := r.Engine.Listeners.HTTP
+	listener.Open(r.PublicListener.Addr())
 	service := replay.NewService(replay.Config{
 		View: r.Membership.View, VerifyURLToken: r.Security.VerifyURLToken, TLS: r.Security.InternalClientTLS(cluster.RoleArchive),
 		Logger: r.Logger, Metrics: r.Metrics,
@@ -32,7 +33,7 @@ func (r *relay) startHTTP(ctx context.Context, cacheMiB uint32) (stop func()) {
 			return reply.Record, err
 		},
 	})
-	api, mux := gateway.New(r.Runtime, listener.WaitForTurn, r.Engine.HasJoinBacklog), http.NewServeMux()
+	api, mux := gateway.New(r.Runtime, listener.WaitForTurn, r.Engine.Listeners.HasJoinBacklog), http.NewServeMux()
 	replays := &replayTracker{security: r.Security, abortRequest: listener.AbortRequest}
 	mux.Handle(protocol.RecordingPath, replays.trackRequests(service))
 	mux.Handle("/", api)

@@ -42,7 +42,7 @@ func TestLongPauseReleasesTheReservationAndResumeNeedsANewOne(t *testing.T) {
 	now := clock.Now()
 	m.enterPhase(now, phasePaused)
 	f.sendSubscribe(Viewers, protocol.Subscribe{}).expectError(protocol.CodeOverloaded, "egress")
-	m.run(now+reservationTimeout, m.socket.workspace, 0)
+	m.run(now+reservationTimeout, m.workspace, 0)
 	other := f.subscribe(Viewers, protocol.Subscribe{})
 	if err := m.resumeDelivery(now+reservationTimeout, protocol.Cursor{}); err == nil || protocol.AsError(err).Code != protocol.CodeOverloaded {
 		t.Fatalf("resumeDelivery on a full node returned %v; expected %s", err, protocol.CodeOverloaded)
@@ -79,7 +79,7 @@ func TestViewerThatTheNodeSlowedIsNotStruggling(t *testing.T) {
 	m := f.newManualSession()
 	f.appendFrame(protocol.Keyframe, 500)
 	now := clock.Now()
-	m.run(now, m.socket.workspace, 0)
+	m.run(now, m.workspace, 0)
 	// An engine without a monitor keeps the status that the test sets.
 	m.engine = NewVirtual("relay-0", clock.Now).Engine
 	defer func() { m.engine = f.engine }()

@@ -36,9 +36,9 @@ func countAllocationsPerFrame(f *fixture, events rawsocket.Readiness, readClock 
 		id := f.appendFrame(getFrameKind(index, 60), 100)
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		m.run(readClock(), m.socket.workspace, events)
+		m.run(readClock(), m.workspace, events)
 		m.lastOutputTime -= protocol.HeartbeatInterval
-		m.run(readClock(), m.socket.workspace, 0)
+		m.run(readClock(), m.workspace, 0)
 		runtime.ReadMemStats(&after)
 		counts[index] = after.Mallocs - before.Mallocs
 		requireEqual(f.t, "frame", m.client.readFrame().FrameID, id)

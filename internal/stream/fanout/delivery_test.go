@@ -8,6 +8,8 @@ import (
 	"github.com/gobwas/ws"
 
 	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/stream/listener"
+	"tuvalo.example/spectator/internal/stream/socket"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -132,7 +134,7 @@ func TestCoalesceDelayLosesNoFrame(t *testing.T) {
 }
 
 func TestHeartbeatIsDueWithinTheCoalesceDelay(t *testing.T) {
-	s := newSession(&Engine{config: Config{CoalesceDelay: maxCoalesceDelay}}, Viewers, nil)
+	s := newSession(&Engine{config: Config{CoalesceDelay: maxCoalesceDelay}}, Viewers, &listener.Request{Socket: new(socket.Socket)})
 	for class, expected := range map[deliveryClass]time.Duration{classJoining: protocol.HeartbeatInterval, classLive: maxCoalesceDelay, classReduced: protocol.HeartbeatInterval} {
 		s.class, s.nextSendTime, s.nextStatusTime = class, time.Hour, time.Hour
 		requireEqual(t, "longest silence", s.getWakeTime()+timerResolution, expected)

@@ -1,8 +1,8 @@
 // Package fanout serves the subscribers of a relay or an origin. docs/fanout.md
 // describes its behavior and limits.
 //
-// A connection starts on its own goroutine (listener.go, handshake.go). Once it is
-// admitted (admission.go) it becomes a session (session*.go), which never blocks.
+// A connection starts on its own goroutine, in package listener. Once it is
+// admitted (join.go, admission.go) it becomes a session (session*.go), which never blocks.
 // One event loop per core decides when each session runs (loop.go).
 package fanout
 
@@ -24,8 +24,8 @@ import (
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/revocation"
 	"tuvalo.example/spectator/internal/node"
-	"tuvalo.example/spectator/internal/node/admission"
 	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/stream/listener"
 	"tuvalo.example/spectator/internal/stream/overload"
 	"tuvalo.example/spectator/internal/stream/ring"
 	"tuvalo.example/spectator/internal/stream/scheduler"
@@ -36,6 +36,8 @@ import (
 type Engine struct {
 	// Controller decides whom the engine admits and sheds.
 	Controller *overload.Controller
+	// Listeners takes connections up to their Subscribe message.
+	Listeners *listener.Server
 
 	config          Config
 	nodeID          string
@@ -46,11 +48,7 @@ type Engine struct {
 	pool            loopPool
 	workspaces      []*workspace
 	ringBudget      *ring.Budget
-	handshakes      admission.ConnectionSet
-	// keyExchanges holds the handshakes that wait for the CPU.
-	keyExchanges *admission.Queue
-	replays      *HTTPListener
-	counters     engineCounters
+	counters        engineCounters
 
 	viewingMetrics *viewingMetrics
 	// standbyStream never has a frame. It tells standby sessions of Drain and Close.
@@ -65,8 +63,6 @@ type Engine struct {
 	overdueProbeCount atomic.Int64
 	// status is the controller's at the monitor's latest update.
 	status atomic.Pointer[overload.Status]
-	// acceptDelay is how long the latest viewer's connection waited in the kernel's backlog.
-	acceptDelay atomic.Int64
 	// unsentBytes is the sum of the sessions' last measured send queues.
 	unsentBytes atomic.Int64
 	// drainTime is the clock reading at Drain, or scheduler.Never.
@@ -77,7 +73,7 @@ type Engine struct {
 	// ctx is cancelled by Close.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// tasks counts listeners, handshakes, sessions and the background goroutines.
+	// tasks counts sessions and the background goroutines.
 	tasks sync.WaitGroup
 
 	mutex   sync.Mutex
@@ -125,7 +121,10 @@ func newEngine(config Config, environment Environment, coreCount int, readClock 
 		e.pool.loops = append(e.pool.loops, &loop{engine: e, table: table, workspace: w})
 	}
 	e.standbyStream = e.NewStream("", StreamHooks{})
-	e.keyExchanges, e.replays = e.newQueue(1, maxQueueDelay), newHTTPListener(e)
+	e.Listeners = listener.NewServer(listener.Environment{
+		NodeID: e.nodeID, Logger: e.logger, Controller: e.Controller, CoreCount: coreCount, ReadClock: readClock,
+		GetQueueDelay: e.getQueueDelay, CountSpareDescriptors: e.countSpareDescriptors,
+	})
 	e.status.Store(new(overload.Status))
 	e.updateController(readClock())
 	return e
@@ -152,6 +151,7 @@ func (e *Engine) Close() {
 	for _, stream := range e.listStreams() {
 		stream.Close()
 	}
+	e.Listeners.Wait()
 	e.tasks.Wait()
 	e.pool.stop()
 }
@@ -162,9 +162,10 @@ func (e *Engine) GetLoad() cluster.Load {
 	work, _ := e.sumWork()
 	load := cluster.Load{
 		Utilization: status.GetUtilization(), CoreCount: runtime.GOMAXPROCS(0),
-		Full: status.State >= overload.Full || e.HasJoinBacklog(), Overloaded: status.State == overload.Overloaded,
+		Full: status.State >= overload.Full || e.Listeners.HasJoinBacklog(), Overloaded: status.State == overload.Overloaded,
 		ViewerCount: status.ViewerCount, Standbys: e.Controller.CountStandbys(), Drops: map[string]uint64{},
-		EgressBytes: work[overload.Bytes] + e.replays.sentBytes.Load(), SpareByteRate: e.replays.getSpareRate(),
+		EgressBytes:   work[overload.Bytes] + e.Listeners.GetStatistics().SentBytes,
+		SpareByteRate: e.Listeners.HTTP.GetSpareRate(),
 	}
 	for reason := range scheduler.DropReasonCount {
 		if count := e.counters.drops[reason].Load(); count > 0 {

@@ -143,7 +143,7 @@ func (f *fixture) checkTotalsAreZero() {
 	for name, total := range map[string]int64{
 		"reservations": int64(status.ViewerCount + status.RelayCount + status.StandbyCount), "reserved CPU": int64(1e9 * status.Utilizations[overload.CPU]),
 		"unsent bytes": f.engine.unsentBytes.Load(), "ring bytes": f.engine.ringBudget.UsedBytes(),
-		"handshakes":         int64(f.engine.handshakes.Len()),
+		"handshakes":         int64(f.engine.Listeners.GetStatistics().PendingCount),
 		"viewers":            int64(f.stream.audience.viewerCount),
 		"struggling viewers": int64(f.stream.audience.strugglingCount), "standbys": f.engine.standbyStream.subscriberCount.Load(),
 	} {
@@ -416,9 +416,7 @@ func isTimeout(err error) bool { return errors.Is(err, os.ErrDeadlineExceeded) }
 
 func requireEqual[T comparable](t testing.TB, name string, actual, expected T) {
 	t.Helper()
-	if actual != expected {
-		t.Fatalf("%s = %+v; expected %+v", name, actual, expected)
-	}
+	testenv.RequireEqual(t, name, actual, expected)
 }
 
 func waitForValue[T comparable](t testing.TB, name string, expected T, getValue func() T) {

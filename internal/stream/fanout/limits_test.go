@@ -12,6 +12,7 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tuvalo.example/spectator/internal/stream/listener"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
@@ -33,7 +34,7 @@ func TestBadUpgradeRequestsGetSpecificResponses(t *testing.T) {
 			{"GET /v1/subscribe HTTP/1.1\r\nHost: relay\r\n", http.StatusBadRequest, "Upgrade"},
 			{"POST /v1/subscribe HTTP/1.1\r\n" + upgrade, http.StatusMethodNotAllowed, "method"},
 			{valid + "origin: https://other.example\r\n", http.StatusForbidden, "other.example"},
-			{valid + "Cookie: " + strings.Repeat("x", maxHandshakeBytes) + "\r\n", http.StatusRequestHeaderFieldsTooLarge, ""},
+			{valid + "Cookie: " + strings.Repeat("x", listener.MaxHandshakeBytes) + "\r\n", http.StatusRequestHeaderFieldsTooLarge, ""},
 		} {
 			c := f.connect(Viewers)
 			c.sendBytes([]byte(test.request + "\r\n"))
@@ -56,7 +57,7 @@ func TestBadFirstMessagesGetSpecificErrors(t *testing.T) {
 		for messagePart, input := range map[string][]byte{
 			"expected Subscribe": encodeClientMessage(&protocol.Ping{}),
 			"invalid JSON":       encodeClientFrame(ws.OpBinary, true, []byte{byte(protocol.TypeSubscribe), '{'}),
-			"within the first":   bytes.Repeat(encodeClientFrame(ws.OpPong, true, nil), maxHandshakeBytes/6),
+			"within the first":   bytes.Repeat(encodeClientFrame(ws.OpPong, true, nil), listener.MaxHandshakeBytes/6),
 		} {
 			c := f.openWebSocket(Viewers)
 			c.sendBytes(input)
@@ -144,7 +145,7 @@ func TestSilentClientsDoNotBlockHandshakes(t *testing.T) {
 		f.openWebSocket(Viewers)
 	}
 	f.subscribe(Viewers, protocol.Subscribe{}).exchangePing()
-	requireEqual(t, "pending handshakes", f.engine.handshakes.Len(), 3*(len(f.engine.workspaces)+1))
+	requireEqual(t, "pending handshakes", f.engine.Listeners.GetStatistics().PendingCount, 3*(len(f.engine.workspaces)+1))
 }
 
 func TestSilentClientIsClosedAtTheHandshakeTimeout(t *testing.T) {

@@ -46,7 +46,7 @@ func (l *loop) run() {
 		}
 		if drained := l.runSessions(now); drained {
 			l.waitForWork(timer)
-		} else if l.engine.pool.idleLoopCount.Load() == 0 && l.shouldYield(now, l.engine.getHandshakeDelay()) {
+		} else if l.engine.pool.idleLoopCount.Load() == 0 && l.shouldYield(now, l.engine.Listeners.GetHandshakeDelay()) {
 			l.yielder.Yield()
 			l.lastYieldTime = clock.Now()
 		}

@@ -41,7 +41,8 @@ func (p *loopPool) start() error {
 // addSession gives s to the loop with the fewest sessions, unless it returns an error. That also
 // spreads each match over the loops, so all cores share the burst of its keyframe.
 func (p *loopPool) addSession(s *session) error {
-	if err := s.socket.enablePolling(); err != nil {
+	descriptor, err := s.socket.EnablePolling()
+	if err != nil {
 		return err
 	}
 	loopCount := min(s.engine.countSessions()/sessionsPerLoopStep+1, len(p.loops))
@@ -53,7 +54,7 @@ func (p *loopPool) addSession(s *session) error {
 	}
 	target.sessionCount.Add(1)
 	target.postTask(func(now time.Duration) {
-		if err := target.poller.WatchSocket(s.socket.descriptor, int32(target.addSession(now, s))); err != nil {
+		if err := target.poller.WatchSocket(descriptor, int32(target.addSession(now, s))); err != nil {
 			s.engine.logger.Warn("cannot poll a socket", "error", err)
 			s.closeSocket(closedUnavailable)
 		}

@@ -1,16 +1,12 @@
 package fanout
 
 import (
-	"errors"
 	"sync/atomic"
 
-	"github.com/gobwas/ws"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"tuvalo.example/spectator/internal/node/admission"
 	"tuvalo.example/spectator/internal/stream/overload"
 	"tuvalo.example/spectator/internal/stream/scheduler"
-	"tuvalo.example/spectator/protocol"
 )
 
 // closeReason says why a session ended.
@@ -51,23 +47,7 @@ var deliveryClassLabels = [deliveryClassCount]string{"relay", "live", "joining",
 type engineCounters struct {
 	drops                   [scheduler.DropReasonCount]atomic.Uint64
 	closes                  [closeReasonCount]atomic.Uint64
-	keyExchanges            atomic.Uint64
 	ignoredKeyframeRequests atomic.Uint64
-	// A refused client was sent an error. In a failed handshake, TLS or the connection failed.
-	acceptedHandshakes, refusedHandshakes, failedHandshakes atomic.Uint64
-}
-
-func (c *engineCounters) countHandshake(err error) {
-	_, refused := errors.AsType[*protocol.Error](err)
-	_, rejected := errors.AsType[*ws.ConnectionRejectedError](err)
-	switch {
-	case err == nil:
-		c.acceptedHandshakes.Add(1)
-	case refused || rejected || errors.Is(err, admission.ErrReset):
-		c.refusedHandshakes.Add(1)
-	default:
-		c.failedHandshakes.Add(1)
-	}
 }
 
 // collectMetrics exports the engine's counters. No label depends on a match or a client.
@@ -95,11 +75,11 @@ func (e *Engine) collectMetrics(metrics chan<- prometheus.Metric) {
 		float64(status.OverloadCount))
 	emit(gauge, "replay_connections", "Connections of replays. They are closed if subscribers need their room.",
 		float64(status.ReplayCount))
-	for result, count := range map[string]*atomic.Uint64{
-		"accepted": &e.counters.acceptedHandshakes, "refused": &e.counters.refusedHandshakes,
-		"failed": &e.counters.failedHandshakes,
+	handshakes := e.Listeners.GetStatistics()
+	for result, count := range map[string]uint64{
+		"accepted": handshakes.AcceptedCount, "refused": handshakes.RefusedCount, "failed": handshakes.FailedCount,
 	} {
-		emit(counter, "handshakes_total", "Finished handshakes.", float64(count.Load()), "result", result)
+		emit(counter, "handshakes_total", "Finished handshakes.", float64(count), "result", result)
 	}
 	for reason, label := range closeReasonLabels {
 		emit(counter, "closes_total", "Ended subscriptions.",
@@ -118,7 +98,7 @@ func (e *Engine) collectMetrics(metrics chan<- prometheus.Metric) {
 	emit(gauge, "standbys", "Idle connections of viewers that watch through another relay.",
 		float64(status.StandbyCount))
 	emit(gauge, "pending_handshakes", "Connections that have not been accepted or closed yet.",
-		float64(e.handshakes.Len()))
+		float64(handshakes.PendingCount))
 	emit(gauge, "queue_delay_seconds", "Time that viewers at the live edge now wait for their event loop.",
 		e.getQueueDelay().Seconds())
 	emit(gauge, "unsent_bytes", "Bytes that wait for slow sockets, in the kernel and in the process.",

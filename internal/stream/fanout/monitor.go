@@ -50,14 +50,15 @@ func (e *Engine) updateController(now time.Duration) *overload.Status {
 		e.logger.Warn("a resource is overloaded; shedding the newest viewers", "resource", status.Lacking.String(),
 			"remaining_viewer_count", status.ViewerCount, "uplink_mbps", int(status.UplinkRate/bytesPerMegabit))
 	}
-	e.replays.setRate(status.ReplayRate)
+	e.Listeners.HTTP.SetRate(status.ReplayRate)
 	return status
 }
 
 // sumWork also returns the mean wall time for which a loop has run sessions.
 func (e *Engine) sumWork() (work overload.Work, loopTime time.Duration) {
-	work[overload.Handshakes], work[overload.ReplayBytes] = e.counters.keyExchanges.Load(), e.replays.grantedBytes.Load()
-	work[overload.Requests] = e.replays.requestCount.Load()
+	statistics := e.Listeners.GetStatistics()
+	work[overload.Handshakes], work[overload.ReplayBytes] = statistics.KeyExchangeCount, statistics.GrantedBytes
+	work[overload.Requests] = statistics.RequestCount
 	for _, w := range e.workspaces {
 		work[overload.Reads] += w.readCount.Load()
 		work[overload.Writes] += w.writeCount.Load()
@@ -68,7 +69,7 @@ func (e *Engine) sumWork() (work overload.Work, loopTime time.Duration) {
 }
 
 func (e *Engine) readUplinkCounters(now time.Duration) overload.UplinkCounters {
-	counters := overload.UplinkCounters{At: now, SentBytes: int64(e.replays.sentBytes.Load())}
+	counters := overload.UplinkCounters{At: now, SentBytes: int64(e.Listeners.GetStatistics().SentBytes)}
 	for _, w := range e.workspaces {
 		counters.SentBytes += w.uplinkBytes.Load()
 		for verdict := range counters.Verdicts {

@@ -6,18 +6,19 @@ import (
 
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/stream/scheduler"
+	"tuvalo.example/spectator/internal/stream/socket"
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
 // transmittedControl reports a connection that has transmitted all of its output.
 type transmittedControl struct {
-	tcpControl
+	socket.Control
 	state scheduler.TransportState
 }
 
-func (*transmittedControl) countUnsentBytes(time.Duration) (int, error) { return 0, nil }
+func (*transmittedControl) CountUnsentBytes(time.Duration) (int, error) { return 0, nil }
 
-func (c *transmittedControl) readTransportState(time.Duration) (scheduler.TransportState, error) {
+func (c *transmittedControl) ReadTransportState(time.Duration) (scheduler.TransportState, error) {
 	return c.state, nil
 }
 
@@ -36,12 +37,12 @@ func TestOnlyAShortQueueIsResetBeforeALateRetransmission(t *testing.T) {
 		m := newFixture(t, Config{}, false).newManualSession()
 		deadline := clock.Now() + time.Hour
 		for _, frameDeadline := range []time.Duration{deadline, deadline + time.Second} {
-			m.socket.writePlaintext(make([]byte, frameBytes))
-			m.sendQueue.addFrame(0, frameDeadline, m.socket.getOutputOffset())
+			m.socket.WritePlaintext(make([]byte, frameBytes))
+			m.sendQueue.addFrame(0, frameDeadline, m.socket.GetOutputOffset())
 		}
-		testenv.RequireNoError(t, m.socket.flushOutput())
+		testenv.RequireNoError(t, m.flushSocket())
 		control := &transmittedControl{state: scheduler.TransportState{PendingBytes: 2 * frameBytes}}
-		m.socket.control, m.sendQueue.pathDelay = control, test.pathDelay
+		m.socket.Control, m.sendQueue.pathDelay = control, test.pathDelay
 		m.sendQueue.coversRetransmissions = test.pathDelay > 0
 		// The loss is not known yet at this measurement.
 		m.measureSendQueue(deadline - time.Second)

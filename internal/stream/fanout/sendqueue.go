@@ -84,7 +84,7 @@ func (s *session) recordFrameEnd(now, deadline time.Duration) {
 	if s.sendQueue.markCount == maxMarkCount && s.sendQueue.measureTime != now {
 		s.measureSendQueue(now)
 	}
-	s.sendQueue.addFrame(now, deadline, s.socket.getOutputOffset())
+	s.sendQueue.addFrame(now, deadline, s.socket.GetOutputOffset())
 }
 
 func (s *session) handleAck(now time.Duration, ack protocol.Ack) error {
@@ -111,7 +111,7 @@ func (s *session) enforceFrameDeadline(now time.Duration) {
 func (s *session) enforceMemoryBudget(now time.Duration, snapshot *ring.Snapshot) {
 	q := &s.sendQueue
 	keepsUp := q.markCount == 0 || now-q.lastAckTime < ackSilenceLimit
-	if keepsUp && q.unsentBytes == 0 && !s.socket.isBlocked() || now-q.measureTime < statusInterval {
+	if keepsUp && q.unsentBytes == 0 && !s.socket.IsBlocked() || now-q.measureTime < statusInterval {
 		return
 	}
 	wasBacklogged := q.unsentBytes > 0
@@ -125,26 +125,26 @@ func (s *session) enforceMemoryBudget(now time.Duration, snapshot *ring.Snapshot
 // measureSendQueue forgets the frames that the kernel has transmitted.
 func (s *session) measureSendQueue(now time.Duration) {
 	s.sendQueue.measureTime = now
-	kernelBytes, err := s.socket.control.countUnsentBytes(now)
+	kernelBytes, err := s.socket.Control.CountUnsentBytes(now)
 	if err != nil {
 		s.closeSocket(closedByPeer)
 		return
 	}
-	s.sendQueue.transmittedBytes = s.socket.writtenBytes - int64(kernelBytes)
+	s.sendQueue.transmittedBytes = s.socket.WrittenBytes - int64(kernelBytes)
 	if s.sendQueue.coversRetransmissions {
 		s.removeDelivered(now)
 	} else {
 		s.sendQueue.removeTransmitted(s.sendQueue.transmittedBytes)
 	}
-	s.setUnsentBytes(int64(kernelBytes + s.socket.backlogBytes))
+	s.setUnsentBytes(int64(kernelBytes + s.socket.BacklogBytes))
 }
 
 // removeDelivered forgets the frames that the peer's TCP has acknowledged. If no segment is missing,
 // it takes the acknowledgement of a transmitted frame that is due to be on its way.
 func (s *session) removeDelivered(now time.Duration) {
 	q := &s.sendQueue
-	state, _ := s.socket.control.readTransportState(now) // countUnsentBytes has reported a closed socket
-	q.removeTransmitted(s.socket.writtenBytes - int64(state.PendingBytes+state.HeldBytes-s.socket.backlogBytes))
+	state, _ := s.socket.Control.ReadTransportState(now) // CountUnsentBytes has reported a closed socket
+	q.removeTransmitted(s.socket.WrittenBytes - int64(state.PendingBytes+state.HeldBytes-s.socket.BacklogBytes))
 	for state.HeldBytes == 0 && now >= q.getCheckTime() && q.marks[0].endOffset <= q.transmittedBytes {
 		q.removeTransmitted(q.marks[0].endOffset)
 	}

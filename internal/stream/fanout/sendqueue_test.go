@@ -56,10 +56,10 @@ func TestTransmittedOldFrameDoesNotShortenTheNextDeadline(t *testing.T) {
 
 // fillSendQueue writes frames that are due at deadline until the kernel accepts no more.
 func (m *manualSession) fillSendQueue(deadline time.Duration) {
-	for !m.socket.isBlocked() {
-		m.socket.writePlaintext(getPayload(uint32(m.socket.getOutputOffset()%251), 64<<10))
-		m.sendQueue.addFrame(0, deadline, m.socket.getOutputOffset())
-		testenv.RequireNoError(m.t, m.socket.flushOutput())
+	for !m.socket.IsBlocked() {
+		m.socket.WritePlaintext(getPayload(uint32(m.socket.GetOutputOffset()%251), 64<<10))
+		m.sendQueue.addFrame(0, deadline, m.socket.GetOutputOffset())
+		testenv.RequireNoError(m.t, m.flushSocket())
 	}
 }
 
@@ -72,8 +72,8 @@ func TestConnectionIsResetBeforeTheKernelHoldsAnExpiredFrame(t *testing.T) {
 	m.enforceFrameDeadline(deadline - deadlineMargin)
 	requireEqual(t, "close reason", m.closeReason, closedExpired)
 	received, err := io.Copy(io.Discard, m.client)
-	if !errors.Is(err, syscall.ECONNRESET) || received >= m.socket.writtenBytes {
-		t.Fatalf("the client read %d of %d bytes and then %v; expected fewer and a reset", received, m.socket.writtenBytes, err)
+	if !errors.Is(err, syscall.ECONNRESET) || received >= m.socket.WrittenBytes {
+		t.Fatalf("the client read %d of %d bytes and then %v; expected fewer and a reset", received, m.socket.WrittenBytes, err)
 	}
 }
 
@@ -92,15 +92,15 @@ func TestBacklogIsDeliveredIntactOnceTheClientReads(t *testing.T) {
 	m := newFixture(t, Config{}, false).newManualSession()
 	now := clock.Now()
 	m.fillSendQueue(now + time.Hour)
-	received := make([]byte, m.socket.getOutputOffset())
+	received := make([]byte, m.socket.GetOutputOffset())
 	readResult := make(chan error, 1)
 	go func() {
 		_, err := io.ReadFull(m.client, received)
 		readResult <- err
 	}()
 	waitForValue(t, "blocked", false, func() bool {
-		m.run(now, m.socket.workspace, rawsocket.Writable)
-		return m.socket.isBlocked()
+		m.run(now, m.workspace, rawsocket.Writable)
+		return m.socket.IsBlocked()
 	})
 	testenv.RequireNoError(t, <-readResult)
 	for offset, value := range received {

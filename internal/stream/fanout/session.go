@@ -1,18 +1,18 @@
 package fanout
 
 import (
-	"net"
 	"slices"
 	"time"
 
-	"github.com/gobwas/ws"
 	"golang.org/x/time/rate"
 
 	"tuvalo.example/spectator/internal/cluster/revocation"
 	"tuvalo.example/spectator/internal/netio/rawsocket"
 	"tuvalo.example/spectator/internal/netio/wsframe"
+	"tuvalo.example/spectator/internal/stream/listener"
 	"tuvalo.example/spectator/internal/stream/overload"
 	"tuvalo.example/spectator/internal/stream/scheduler"
+	"tuvalo.example/spectator/internal/stream/socket"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -31,7 +31,7 @@ const (
 )
 
 // session is the protocol logic of one subscriber. No method blocks. The handshake goroutine owns
-// it until loopPool.addSession, and its loop afterwards. It refers to no frame between runs.
+// it until Start, and its loop afterwards. It refers to no frame between runs.
 type session struct {
 	engine *Engine
 	// stream is nil until start or startStandby. A run that ends phaseStandby changes it.
@@ -65,7 +65,9 @@ type session struct {
 	phaseTime time.Duration
 	id        uint64
 
-	socket    socket
+	socket *socket.Socket
+	// workspace is set while the session runs.
+	workspace *workspace
 	sendQueue sendQueue
 	// Exactly one of subscriber and standby is set.
 	subscriber *scheduler.Subscriber
@@ -85,27 +87,23 @@ type session struct {
 	subject      revocation.SubjectHash
 }
 
-func newSession(engine *Engine, kind Kind, connection net.Conn) *session {
+func newSession(engine *Engine, kind Kind, request *listener.Request) *session {
 	limits := &limitsByKind[kind]
 	return &session{
-		engine: engine, kind: kind, socket: socket{Conn: connection},
-		decoder:      wsframe.NewDecoder(ws.StateServerSide, limits.maxMessageSize),
+		engine: engine, kind: kind, socket: request.Socket, decoder: request.Decoder,
+		ready:        rawsocket.Readable, // the handshake may have buffered input
 		inputLimiter: *rate.NewLimiter(rate.Limit(limits.inputRate), limits.inputBurst),
 	}
 }
 
 func (s *session) getLimits() *connectionLimits { return &limitsByKind[s.kind] }
 
-func (s *session) adaptsCongestionControl() bool {
-	return s.kind == Viewers && s.engine.config.CongestionControl == ""
-}
-
 // subscribe admits an authorized session to its match. Unless it returns an error, finish must follow.
-func (s *session) subscribe(now time.Duration, listener *ListenerConfig, request *protocol.Subscribe, accept *protocol.Accept, roundTrip time.Duration) error {
+func (s *session) subscribe(now time.Duration, config *ListenerConfig, request *protocol.Subscribe, accept *protocol.Accept, roundTrip time.Duration) error {
 	if err := s.reserveRoom(request); err != nil {
 		return err
 	}
-	stream, err := listener.Admit(request, accept)
+	stream, err := config.Admit(request, accept)
 	if err != nil {
 		s.engine.Controller.Release(&s.reservation)
 		return protocol.AsError(err)
@@ -143,8 +141,9 @@ func (s *session) enterPhase(now time.Duration, next phase) {
 // event of the socket, at getWakeTime, and while hasPendingWork.
 func (s *session) run(now time.Duration, w *workspace, events rawsocket.Readiness) {
 	s.ready |= events
-	s.socket.beginRun(w)
-	defer s.recordUplinkUse(now, s.socket.getOutputOffset())
+	s.workspace = w
+	s.socket.BeginBatch(&w.output)
+	defer s.recordUplinkUse(now, s.socket.GetOutputOffset())
 	s.nextSendTime, s.outputTruncated = scheduler.Never, false
 	s.enforceFrameDeadline(now)
 	if s.isSubjectRevoked {
@@ -153,8 +152,8 @@ func (s *session) run(now time.Duration, w *workspace, events rawsocket.Readines
 	if s.phase <= phasePaused && s.reservation.IsRevoked() {
 		s.shed(now)
 	}
-	if s.phase != phaseClosed && s.socket.isBlocked() && events&rawsocket.Writable != 0 {
-		s.handleWriteResult(s.socket.flushOutput())
+	if s.phase != phaseClosed && s.socket.IsBlocked() && events&rawsocket.Writable != 0 {
+		s.handleWriteResult(s.flushSocket())
 	}
 	if s.phase != phaseClosed && s.ready&rawsocket.Readable != 0 {
 		s.readInput(now)
@@ -169,7 +168,7 @@ func (s *session) run(now time.Duration, w *workspace, events rawsocket.Readines
 	if s.phase != phaseClosed && len(w.output) > 0 {
 		s.flushOutput(now)
 	}
-	if s.phase == phaseClosing && (now >= s.phaseTime+closeTimeout || s.engine.isClosed()) {
+	if s.phase == phaseClosing && (now >= s.phaseTime+listener.CloseTimeout || s.engine.isClosed()) {
 		s.closeSocket(s.closeReason)
 	}
 }
@@ -181,7 +180,7 @@ func (s *session) hasPendingWork() bool { return s.outputTruncated || s.ready&ra
 func (s *session) getWakeTime() time.Duration {
 	wakeTime := s.sendQueue.getCheckTime()
 	if s.phase == phaseClosing {
-		return min(wakeTime, s.phaseTime+closeTimeout)
+		return min(wakeTime, s.phaseTime+listener.CloseTimeout)
 	}
 	if s.phase == phaseStandby {
 		return s.phaseTime + standbyTimeout
@@ -189,9 +188,9 @@ func (s *session) getWakeTime() time.Duration {
 	return min(wakeTime, s.getHeartbeatTime(), s.nextSendTime, s.nextStatusTime+statusSlack)
 }
 
-// beginClose sends lastFrames and gives the peer closeTimeout to read them.
+// beginClose sends lastFrames and gives the peer listener.CloseTimeout to read them.
 func (s *session) beginClose(now time.Duration, reason closeReason, lastFrames []byte) {
-	s.socket.writePlaintext(lastFrames)
+	s.socket.WritePlaintext(lastFrames)
 	s.closeReason = reason
 	s.enterPhase(now, phaseClosing)
 }
@@ -208,7 +207,7 @@ func (s *session) closeSocket(reason closeReason) {
 	}
 	if s.phase != phaseClosed {
 		s.phase = phaseClosed
-		_ = s.socket.Close()
+		s.socket.Close()
 		s.setUnsentBytes(0)
 	}
 }

@@ -26,13 +26,13 @@ func (s *session) readInput(now time.Duration) {
 		s.ready = 0
 		return
 	}
-	s.socket.workspace.readCount.Add(1)
-	s.socket.wire.SetReadBudget(inputBufferSize)
+	s.workspace.readCount.Add(1)
+	s.socket.Wire.SetReadBudget(inputBufferSize)
 	err := s.consumeInput(now)
 	if errors.Is(err, rawsocket.ErrWouldBlock) {
 		err = nil
 	}
-	byteCount := s.socket.wire.CountReceivedBytes()
+	byteCount := s.socket.Wire.CountReceivedBytes()
 	if byteCount == 0 || byteCount < inputBufferSize && s.ready&rawsocket.MayBeClosed == 0 {
 		s.ready = 0
 	}
@@ -47,14 +47,14 @@ func (s *session) readInput(now time.Duration) {
 // consumeInput reads until an error, which is rawsocket.ErrWouldBlock at the end of the input or of the
 // read budget. A closing session discards its input.
 func (s *session) consumeInput(now time.Duration) error {
-	buffer := s.socket.workspace.inputBuffer[:]
+	buffer := s.workspace.inputBuffer[:]
 	if s.phase == phaseClosing {
-		_, err := s.socket.wire.Read(buffer)
+		_, err := s.socket.Wire.Read(buffer)
 		return err
 	}
 	defer s.decoder.RetainInput()
 	for s.phase < phaseClosing {
-		opCode, payload, err := s.decoder.ReadFrame(s.socket.plaintext, buffer)
+		opCode, payload, err := s.decoder.ReadFrame(s.socket.Plaintext, buffer)
 		if err != nil {
 			return err
 		}
@@ -94,7 +94,7 @@ func (s *session) handleFrame(now time.Duration, opCode ws.OpCode, payload []byt
 	case ws.OpBinary:
 		return s.handleMessage(now, payload)
 	case ws.OpPing:
-		s.socket.writePlaintext(wsframe.AppendFrame(nil, ws.OpPong, payload))
+		s.socket.WritePlaintext(wsframe.AppendFrame(nil, ws.OpPong, payload))
 	case ws.OpClose:
 		s.beginClose(now, closedByPeer, wsframe.AppendClose(nil, ws.StatusNormalClosure))
 	}
@@ -137,7 +137,7 @@ func (s *session) handleMessage(now time.Duration, data []byte) error {
 }
 
 func (s *session) answerPing(ping *protocol.Ping) {
-	pong := &s.socket.workspace.pong
+	pong := &s.workspace.pong
 	// now may precede the Ping's arrival, which would make frames look too young.
 	*pong = protocol.Pong{ClientTime: ping.ClientTime, ServerTime: s.engine.readClock(), Newest: s.stream.getNewest()}
 	s.writeMessage(pong)

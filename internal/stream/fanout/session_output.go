@@ -3,8 +3,6 @@ package fanout
 import (
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"tuvalo.example/spectator/internal/netio/wsframe"
 	"tuvalo.example/spectator/internal/stream/ring"
 	"tuvalo.example/spectator/internal/stream/scheduler"
@@ -42,7 +40,7 @@ func (s *session) produceOutput(now time.Duration) {
 			protocol.Errorf(protocol.CodeUnavailable, "node %s no longer serves match %s", s.engine.nodeID, s.stream.match))
 		return
 	}
-	if s.phase == phasePlaying && !s.socket.isBlocked() {
+	if s.phase == phasePlaying && !s.socket.IsBlocked() {
 		if err := s.writeFrames(now, snapshot); err != nil {
 			s.closeWithError(now, closedBadInput, err)
 			return
@@ -57,20 +55,20 @@ func (s *session) produceOutput(now time.Duration) {
 	if now >= s.nextStatusTime {
 		s.pollStatus(now, snapshot)
 	}
-	w := s.socket.workspace
+	w := s.workspace
 	if state := s.getSourceState(now, status); state != s.sentState || len(w.output) == 0 && now >= s.getHeartbeatTime() {
 		s.writeHeartbeat(state)
 	}
 }
 
 func (s *session) writeHeartbeat(state protocol.SourceState) {
-	w := s.socket.workspace
+	w := s.workspace
 	s.sentState, w.heartbeat = state, protocol.Heartbeat{State: state, Newest: s.stream.getNewest()}
 	s.writeMessage(&w.heartbeat)
 }
 
 func (s *session) writeFrames(now time.Duration, snapshot *ring.Snapshot) error {
-	w := s.socket.workspace
+	w := s.workspace
 	s.reportTransportState(now)
 	for !s.outputTruncated {
 		send, ok := s.subscriber.Next(now, snapshot)
@@ -96,7 +94,7 @@ func (s *session) writeFrames(now time.Duration, snapshot *ring.Snapshot) error 
 			w.deadline.Time = send.Frame.Deadline()
 			s.writeMessage(&w.deadline)
 		}
-		s.socket.writePlaintext(send.Data)
+		s.socket.WritePlaintext(send.Data)
 		if send.Complete {
 			s.recordFrameEnd(now, send.Frame.Deadline())
 			if (uint64(send.Frame.Sequence)+s.id)%frameAgeSampleInterval == 0 {
@@ -130,7 +128,7 @@ func (s *session) writeConfig(config protocol.StreamConfig) error {
 // addAudioFrame collects consecutive audio frames for one TLS record. They arrive together,
 // so the deadline of the first covers them all.
 func (s *session) addAudioFrame(send *scheduler.Send) {
-	w := s.socket.workspace
+	w := s.workspace
 	if len(w.audio) == 0 {
 		if w.audioDeadline.Time = send.Frame.Deadline(); send.NeedsDeadline {
 			w.audio = wsframe.AppendMessage(w.audio, &w.audioDeadline)
@@ -140,8 +138,8 @@ func (s *session) addAudioFrame(send *scheduler.Send) {
 }
 
 func (s *session) writeAudioRecord(now time.Duration) {
-	if w := s.socket.workspace; len(w.audio) > 0 {
-		s.socket.writePlaintext(w.audio)
+	if w := s.workspace; len(w.audio) > 0 {
+		s.socket.WritePlaintext(w.audio)
 		s.recordFrameEnd(now, w.audioDeadline.Time)
 		w.audio = w.audio[:0]
 	}
@@ -151,18 +149,18 @@ func (s *session) reportTransportState(now time.Duration) {
 	if !s.subscriber.NeedsTransportState(now) {
 		return
 	}
-	if state, err := s.socket.control.readTransportState(now); err == nil {
+	if state, err := s.socket.Control.ReadTransportState(now); err == nil {
 		control := s.subscriber.SetTransportState(now, state)
-		control.ShouldRestart = control.ShouldRestart && s.adaptsCongestionControl()
+		control.ShouldRestart = control.ShouldRestart && s.engine.adaptsCongestionControl(s.kind)
 		s.sendQueue.coversRetransmissions, s.sendQueue.pathDelay = control.HasShortQueue, control.PathDelay
-		s.socket.control.controlTransport(control)
+		s.socket.Control.ControlTransport(control)
 	}
 }
 
 func (s *session) writeMessage(message protocol.Message) {
-	w := s.socket.workspace
+	w := s.workspace
 	w.message = wsframe.AppendMessage(w.message[:0], message)
-	s.socket.writePlaintext(w.message)
+	s.socket.WritePlaintext(w.message)
 }
 
 func (s *session) flushOutput(now time.Duration) {
@@ -173,24 +171,31 @@ func (s *session) flushOutput(now time.Duration) {
 		}
 	}
 	s.lastOutputTime = now
-	s.handleWriteResult(s.socket.flushOutput())
+	s.handleWriteResult(s.flushSocket())
+}
+
+func (s *session) flushSocket() error {
+	byteCount, err := s.socket.Flush()
+	s.workspace.writeCount.Add(1)
+	s.workspace.byteCount.Add(uint64(byteCount))
+	return err
 }
 
 func (s *session) handleWriteResult(err error) {
 	switch {
 	case err != nil:
 		s.closeSocket(closedByPeer)
-	case s.socket.backlogBytes > maxBacklogSize:
+	case s.socket.BacklogBytes > maxBacklogSize:
 		s.closeSocket(closedStalled)
-	case s.phase == phaseClosing && !s.socket.isBlocked():
+	case s.phase == phaseClosing && !s.socket.IsBlocked():
 		// A browser waits for the server to close the TCP connection.
-		_ = unix.Shutdown(s.socket.descriptor, unix.SHUT_WR)
+		s.socket.CloseWrite()
 	}
 }
 
 func (s *session) getHeartbeatTime() time.Duration {
 	switch {
-	case s.socket.isBlocked():
+	case s.socket.IsBlocked():
 		return scheduler.Never
 	case s.phase == phasePaused:
 		return s.lastOutputTime + pausedHeartbeatInterval - timerResolution

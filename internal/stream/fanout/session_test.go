@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"runtime"
 	"slices"
@@ -15,7 +14,10 @@ import (
 	"github.com/gobwas/ws"
 
 	"tuvalo.example/spectator/internal/netio/rawsocket"
+	"tuvalo.example/spectator/internal/netio/wsframe"
 	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/stream/listener"
+	"tuvalo.example/spectator/internal/stream/socket"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
@@ -29,31 +31,28 @@ type manualSession struct {
 }
 
 func (f *fixture) newManualSession() *manualSession {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	testenv.RequireNoError(f.t, err)
-	defer listener.Close()
-	client := f.connectTo(listener.Addr().String())
-	connection, err := listener.Accept()
-	testenv.RequireNoError(f.t, err)
-	s := newSession(f.engine, Viewers, connection)
-	testenv.RequireNoError(f.t, s.socket.configure(s.getLimits().maxUnsentBytes))
+	tcp := listenOnLoopback(f.t)
+	client := f.connectTo(tcp.Addr().String())
+	limits := limitsByKind[Viewers]
+	options := socket.Options{MaxUnsentBytes: limits.maxUnsentBytes}
+	s := newSession(f.engine, Viewers, &listener.Request{
+		Socket:  testenv.Must(socket.New(clock.Now(), testenv.Must(tcp.Accept())(f.t), options))(f.t),
+		Decoder: wsframe.NewDecoder(ws.StateServerSide, limits.maxMessageSize),
+	})
+	s.ready = 0
 	if secureClient, ok := client.Conn.(*tls.Conn); ok {
 		serverTLS, _ := getTestTLS()
-		secureServer := tls.Server(&s.socket, serverTLS)
-		s.socket.plaintext = secureServer
 		clientResult := make(chan error, 1)
 		go func() { clientResult <- secureClient.Handshake() }()
-		testenv.RequireNoError(f.t, secureServer.Handshake())
+		testenv.RequireNoError(f.t, s.socket.AcceptTLS(serverTLS))
 		testenv.RequireNoError(f.t, <-clientResult)
 	}
 	config := &ListenerConfig{Admit: f.engine.findTestStream}
 	testenv.RequireNoError(f.t, s.subscribe(clock.Now(), config, &protocol.Subscribe{Match: testMatch}, new(protocol.Accept), 0))
-	testenv.RequireNoError(f.t, s.socket.enablePolling())
-	s.socket.beginRun(new(workspace))
-	f.t.Cleanup(func() {
-		s.closeSocket(closedByPeer)
-		s.finish()
-	})
+	testenv.Must(s.socket.EnablePolling())(f.t)
+	s.workspace = new(workspace)
+	s.socket.BeginBatch(&s.workspace.output)
+	f.t.Cleanup(s.Abort)
 	return &manualSession{t: f.t, session: s, client: client}
 }
 
@@ -61,14 +60,14 @@ func TestFloodingViewerHasCloseTimeoutToReadItsError(t *testing.T) {
 	s, now := newFixture(t, Config{}, false).newManualSession(), clock.Now()
 	s.client.sendBytes(slices.Repeat(encodeClientMessage(&protocol.Ack{}), 1500))
 	waitForValue(t, "phase", phaseClosing, func() phase {
-		s.run(now, s.socket.workspace, rawsocket.Readable)
+		s.run(now, s.workspace, rawsocket.Readable)
 		return s.phase
 	})
 	s.client.sendBytes(make([]byte, 4*inputUnitSize))
 	s.client.expectError(protocol.CodeRateLimited, "100 messages")
-	s.run(now, s.socket.workspace, rawsocket.Readable)
+	s.run(now, s.workspace, rawsocket.Readable)
 	requireEqual(t, "phase after more input", s.phase, phaseClosing)
-	s.run(now+closeTimeout, s.socket.workspace, 0)
+	s.run(now+listener.CloseTimeout, s.workspace, 0)
 	requireEqual(t, "phase after closeTimeout", s.phase, phaseClosed)
 }
 
@@ -164,12 +163,12 @@ func FuzzSessionInput(fuzzer *testing.F) {
 		f := newFixture(t, Config{}, false)
 		m := f.newManualSession()
 		f.appendFrame(protocol.Keyframe, 5000)
-		m.run(clock.Now(), m.socket.workspace, 0)
+		m.run(clock.Now(), m.workspace, 0)
 		m.decoder.AddInput(slices.Clone(input))
 		err := m.consumeInput(clock.Now())
 		if err != nil && !errors.Is(err, rawsocket.ErrWouldBlock) && protocol.AsError(err).Code == protocol.CodeUnavailable {
 			t.Fatalf("error %v has no specific code", err)
 		}
-		m.run(clock.Now()+statusInterval, m.socket.workspace, 0)
+		m.run(clock.Now()+statusInterval, m.workspace, 0)
 	})
 }

@@ -100,7 +100,7 @@ func (s *session) reportMatchState() {
 // writePadding raises the connection's total padding to about byteCount.
 func (s *session) writePadding(byteCount int) {
 	for ; s.standby.paddingBytes+len(paddingMessage) <= min(byteCount, protocol.MaxWarmUpBytes); s.standby.paddingBytes += len(paddingMessage) {
-		s.socket.writePlaintext(paddingMessage)
+		s.socket.WritePlaintext(paddingMessage)
 	}
 }
 

@@ -71,14 +71,14 @@ func (s *session) recordUplinkUse(now time.Duration, earlierOffset int64) {
 	use.hasBeenFast = use.hasBeenFast || s.class == classLive && s.subscriber.IsFull()
 	isDue := now >= use.connection.Latest.At+time.Duration(status.ViewerCount)*verdictInterval
 	if s.kind == Viewers && (isDue || status.SuspectsUplink || s.engine.overdueProbeCount.Load() > 0) {
-		if state, err := s.socket.control.readTransportState(now); err == nil {
-			state.PendingBytes -= int(s.socket.getOutputOffset() - earlierOffset)
-			s.socket.workspace.verdictCounts[s.judgeConnection(now, &state)].Add(1)
+		if state, err := s.socket.Control.ReadTransportState(now); err == nil {
+			state.PendingBytes -= int(s.socket.GetOutputOffset() - earlierOffset)
+			s.workspace.verdictCounts[s.judgeConnection(now, &state)].Add(1)
 			use.unsentBytes = int64(state.UnsentBytes)
 		}
 	}
-	sentBytes := s.socket.writtenBytes - use.unsentBytes
-	s.socket.workspace.uplinkBytes.Add(sentBytes - use.sentBytes)
+	sentBytes := s.socket.WrittenBytes - use.unsentBytes
+	s.workspace.uplinkBytes.Add(sentBytes - use.sentBytes)
 	use.sentBytes = sentBytes
 }
 

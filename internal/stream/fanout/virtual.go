@@ -8,10 +8,9 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/netio/rawsocket"
-	"tuvalo.example/spectator/internal/netio/wsframe"
 	"tuvalo.example/spectator/internal/stream/overload"
 	"tuvalo.example/spectator/internal/stream/scheduler"
-	"tuvalo.example/spectator/protocol"
+	"tuvalo.example/spectator/internal/stream/socket"
 )
 
 // VirtualSocket is a model of a TCP connection that accepts every write.
@@ -42,18 +41,15 @@ func NewVirtual(nodeID string, readClock func() time.Duration) *VirtualEngine {
 // Accept continues a handshake whose WebSocket upgrade was answered at upgradeTime. wire is the client's first
 // WebSocket frame. receive takes its later frames, or nil for the end of its input. It ignores them after a refusal.
 func (e *VirtualEngine) Accept(
-	socket VirtualSocket, listener *ListenerConfig, upgradeTime time.Duration, wire []byte,
+	model VirtualSocket, config *ListenerConfig, upgradeTime time.Duration, wire []byte,
 ) (receive func(wire []byte)) {
-	connection := &virtualConnection{socket: socket}
+	connection := &virtualConnection{socket: model}
 	connection.input.Write(wire)
-	s := newSession(e.Engine, listener.Kind, connection)
-	s.socket.wire, s.socket.plaintext, s.socket.control, s.socket.descriptor = connection, connection, connection, -1
-	h := &handshake{engine: e.Engine, config: listener, session: s, upgradeTime: upgradeTime, Writer: connection}
-	h.R, h.N = connection, maxHandshakeBytes
-	if refusal, ok := errors.AsType[*protocol.Error](h.acceptSubscription()); ok {
-		socket.Transmit(wsframe.AppendRefusal(nil, refusal))
+	accepted, err := e.Listeners.AcceptUpgraded(socket.NewModel(connection, connection), new(e.convertListenerConfig(config)), upgradeTime)
+	if err != nil {
 		return func([]byte) {}
 	}
+	s := accepted.(*session)
 	index := e.loop.table.addSession(e.readClock(), s)
 	return func(wire []byte) {
 		connection.input.Write(wire)
@@ -88,7 +84,7 @@ func (e *VirtualEngine) RunSessions() (wakeTime time.Duration) {
 	return max(wakeTime, now+1)
 }
 
-// virtualConnection implements wire, tcpControl and the methods of net.Conn that a session calls.
+// virtualConnection implements socket.Control, and the methods of socket.Wire that a session calls.
 type virtualConnection struct {
 	net.Conn
 	socket        VirtualSocket
@@ -126,15 +122,15 @@ func (c *virtualConnection) Close() error {
 	return nil
 }
 
-func (c *virtualConnection) countUnsentBytes(time.Duration) (int, error) {
+func (c *virtualConnection) CountUnsentBytes(time.Duration) (int, error) {
 	return c.socket.GetTransportState().UnsentBytes, nil
 }
 
-func (c *virtualConnection) readTransportState(time.Duration) (scheduler.TransportState, error) {
+func (c *virtualConnection) ReadTransportState(time.Duration) (scheduler.TransportState, error) {
 	return c.socket.GetTransportState(), nil
 }
 
-func (c *virtualConnection) controlTransport(control scheduler.TransportControl) {
+func (c *virtualConnection) ControlTransport(control scheduler.TransportControl) {
 	c.socket.ControlTransport(control)
 }
 

@@ -39,3 +39,11 @@ func RequireErrorContains(t testing.TB, err error, expected string) {
 		t.Fatalf("error = %v, expected it to contain %q", err, expected)
 	}
 }
+
+// RequireEqual ends the test unless actual, the value called name, equals expected.
+func RequireEqual[T comparable](t testing.TB, name string, actual, expected T) {
+	t.Helper()
+	if actual != expected {
+		t.Fatalf("%s = %+v; expected %+v", name, actual, expected)
+	}
+}

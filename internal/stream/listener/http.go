@@ -1,4 +1,4 @@
-package fanout
+package listener
 
 import (
 	"bytes"
@@ -50,31 +50,27 @@ var errHandedOver = errors.New("the connection carries HTTP requests")
 // for protocol.SubscribePath. Their TLS handshakes are complete. Each request begins with CheckCapacity,
 // for a replay, or with WaitForTurn. It is safe for concurrent use.
 type HTTPListener struct {
-	engine           *Engine
-	address          net.Addr
-	accepted         chan net.Conn
-	closed           chan struct{}
-	closeOnce        sync.Once
-	limiter          *rate.Limiter
-	requests, chunks *admission.Queue
-	chunkDelay       *utilization.DelayFilter
-	// grantedBytes also counts the work that sends nothing.
+	server                                *Server
+	address                               net.Addr
+	accepted                              chan net.Conn
+	closed                                chan struct{}
+	closeOnce                             sync.Once
+	limiter                               *rate.Limiter
+	requests, chunks                      *admission.Queue
+	chunkDelay                            *utilization.DelayFilter
 	sentBytes, grantedBytes, requestCount atomic.Uint64
 }
 
-func newHTTPListener(engine *Engine) *HTTPListener {
+func newHTTPListener(server *Server) *HTTPListener {
 	return &HTTPListener{
-		engine: engine, closed: make(chan struct{}),
+		server: server, closed: make(chan struct{}),
 		limiter: rate.NewLimiter(minReplayRate, replayChunkSize), chunkDelay: utilization.NewDelayFilter(chunkDelaySampleCount),
-		requests: engine.newQueue(requestsPerHandshake, maxQueueDelay), chunks: engine.newQueue(1, maxReplayQueueDelay),
+		requests: server.newQueue(requestsPerHandshake, maxQueueDelay), chunks: server.newQueue(1, maxReplayQueueDelay),
 	}
 }
 
-// ListenForHTTP must precede StartListener. address is that of the viewers' listener.
-func (e *Engine) ListenForHTTP(address net.Addr) *HTTPListener {
-	e.replays.address, e.replays.accepted = address, make(chan net.Conn)
-	return e.replays
-}
+// Open must precede Server.Serve, or the public listener serves only subscribers. address is that listener's.
+func (l *HTTPListener) Open(address net.Addr) { l.address, l.accepted = address, make(chan net.Conn) }
 
 // Accept implements net.Listener.
 func (l *HTTPListener) Accept() (net.Conn, error) {
@@ -102,13 +98,13 @@ func (l *HTTPListener) CheckCapacity(ctx context.Context) error {
 	if connection.isAdmitted {
 		maxDelay = maxAdmittedDelay
 	}
-	controller, request := l.engine.Controller, &overload.Reservation{OnRevoke: connection.reservation.OnRevoke}
+	controller, request := l.server.environment.Controller, &overload.Reservation{OnRevoke: connection.reservation.OnRevoke}
 	connection.isReplay, connection.hasHadTurn = true, true
 	connection.isAdmitted = l.chunkDelay.GetMedian() <= maxDelay && controller.AdmitReplay(&connection.reservation, request) == nil
 	if !connection.isAdmitted {
 		return overload.ErrNoReplayCapacity
 	}
-	l.engine.handshakes.Remove(connection.tcp)
+	l.server.handshakes.Remove(connection.tcp)
 	context.AfterFunc(ctx, func() { controller.Release(request) })
 	return nil
 }
@@ -121,7 +117,7 @@ func (l *HTTPListener) WaitForTurn(ctx context.Context) error {
 	connection.isReplay, connection.hasHadTurn = false, true
 	l.requestCount.Add(1)
 	if mustWait && !l.requests.WaitForTurn() {
-		return protocol.Errorf(protocol.CodeOverloaded, "node %s has no CPU for the request; retry with backoff", l.engine.nodeID)
+		return protocol.Errorf(protocol.CodeOverloaded, "node %s has no CPU for the request; retry with backoff", l.server.environment.NodeID)
 	}
 	return nil
 }
@@ -141,26 +137,27 @@ func (l *HTTPListener) WaitForCPU(ctx context.Context, byteCount int) error {
 	return nil
 }
 
-// setRate belongs to the monitor. New requests also yield to the handshakes that wait.
-func (l *HTTPListener) setRate(byteRate float64) {
+// SetRate sets the bytes per second of all replays. Its calls must not overlap.
+// New requests also yield to the handshakes that wait.
+func (l *HTTPListener) SetRate(byteRate float64) {
 	const burstSeconds = 0.01
 	byteRate = max(byteRate, minReplayRate)
 	l.limiter.SetLimit(rate.Limit(byteRate))
 	l.limiter.SetBurst(max(int(byteRate*burstSeconds), replayChunkSize))
 	backlog := time.Duration(max(-l.limiter.Tokens(), 0) / byteRate * float64(time.Second))
-	l.chunkDelay.AddSample(backlog + l.chunks.GetDelay() + min(l.engine.keyExchanges.GetDelay(), maxAdmittedDelay/2))
+	l.chunkDelay.AddSample(backlog + l.chunks.GetDelay() + min(l.server.keyExchanges.GetDelay(), maxAdmittedDelay/2))
 }
 
-// getSpareRate returns the bytes per second that a new replay could share.
-func (l *HTTPListener) getSpareRate() int64 {
+// GetSpareRate returns the bytes per second that a new replay could share.
+func (l *HTTPListener) GetSpareRate() int64 {
 	return int64(float64(l.limiter.Limit()) * max(1-utilization.GetRatio(l.chunkDelay.GetMedian(), maxNewcomerDelay), 0))
 }
 
 // handOverHTTP reads the start of the request. Unless it returns an error, the handshake reads that again.
 // The connection counts as a handshake until it closes or a replay is admitted.
 func (h *handshake) handOverHTTP(connection *net.TCPConn) error {
-	l, socket := h.engine.replays, &h.session.socket
-	if h.config.Kind != Viewers || l.accepted == nil {
+	l, raw := h.server.HTTP, h.socket.GetRawConn()
+	if !h.config.IsPublic || l.accepted == nil {
 		return nil
 	}
 	const subscribeStart = "GET " + protocol.SubscribePath // any valid request is longer
@@ -170,10 +167,10 @@ func (h *handshake) handOverHTTP(connection *net.TCPConn) error {
 	if err != nil || string(start) == subscribeStart {
 		return err
 	}
-	handedOver := &httpConn{Conn: socket.raw, listener: l, tcp: connection, raw: socket.raw, input: h.R, output: h.Writer}
+	handedOver := &httpConn{Conn: raw, listener: l, tcp: connection, raw: raw, input: h.R, output: h.Writer}
 	handedOver.ctx, handedOver.cancel = context.WithCancel(context.Background())
 	handedOver.reservation.OnRevoke = func() { go handedOver.abort() }
-	socket.raw.EnableCorking()
+	raw.EnableCorking()
 	_ = connection.SetLinger(-1) // a response must outlive its connection; if this fails, so does the next read
 	select {
 	case l.accepted <- handedOver:
@@ -228,7 +225,7 @@ func (c *httpConn) abort() {
 
 func (c *httpConn) Close() error {
 	c.cancel()
-	c.listener.engine.handshakes.Remove(c.tcp)
-	c.listener.engine.Controller.Release(&c.reservation)
+	c.listener.server.handshakes.Remove(c.tcp)
+	c.listener.server.environment.Controller.Release(&c.reservation)
 	return c.raw.Close()
 }

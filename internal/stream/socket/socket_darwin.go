@@ -1,4 +1,4 @@
-package fanout
+package socket
 
 import (
 	"errors"
@@ -10,7 +10,6 @@ import (
 )
 
 const (
-	viewerCongestionControl   = ""
 	losslessCongestionControl = ""
 	// sendBufferFactor leaves room for bytes in flight, which SO_SNDBUF counts too.
 	sendBufferFactor = 4
@@ -20,8 +19,8 @@ func limitSendQueue(descriptor, maxUnsentBytes int) error {
 	return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, sendBufferFactor*maxUnsentBytes)
 }
 
-// countUnsentBytes returns the length of the send buffer, bytes in flight included.
-func (s *socket) countUnsentBytes(time.Duration) (int, error) {
+// CountUnsentBytes returns the length of the send buffer, bytes in flight included.
+func (s *Socket) CountUnsentBytes(time.Duration) (int, error) {
 	return unix.GetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_NWRITE)
 }
 
@@ -30,10 +29,13 @@ type (
 	tcpState           struct{}
 )
 
-func (*socket) selectInitialAlgorithm(time.Duration)        {}
-func (*socket) controlTransport(scheduler.TransportControl) {}
+func (*Socket) selectInitialAlgorithm(time.Duration) {}
 
-func (*socket) readTransportState(time.Duration) (scheduler.TransportState, error) {
+// ControlTransport implements Control.
+func (*Socket) ControlTransport(scheduler.TransportControl) {}
+
+// ReadTransportState implements Control.
+func (*Socket) ReadTransportState(time.Duration) (scheduler.TransportState, error) {
 	return scheduler.TransportState{}, errors.ErrUnsupported
 }
 

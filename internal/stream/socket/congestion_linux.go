@@ -1,4 +1,4 @@
-package fanout
+package socket
 
 import (
 	"math"
@@ -34,21 +34,21 @@ type congestionSelector struct {
 }
 
 // selectInitialAlgorithm takes a socket that has inherited losslessCongestionControl.
-func (s *socket) selectInitialAlgorithm(now time.Duration) {
+func (s *Socket) selectInitialAlgorithm(now time.Duration) {
 	if s.congestion.isLossless = s.updateTCPState(now) == nil && s.tcp.MinRoundTrip <= maxUnpacedRoundTrip; !s.congestion.isLossless {
 		s.startPacing()
 	}
 }
 
 // startPacing ends losslessCongestionControl for good.
-func (s *socket) startPacing() {
+func (s *Socket) startPacing() {
 	if s.congestion.isLossless = false; setCongestionControl(s.descriptor, viewerCongestionControl) != nil {
 		_ = setCongestionControl(s.descriptor, fallbackCongestionControl)
 	}
 }
 
-// controlTransport also starts bbr at a connection's first loss.
-func (s *socket) controlTransport(control scheduler.TransportControl) {
+// ControlTransport also starts bbr at a connection's first loss.
+func (s *Socket) ControlTransport(control scheduler.TransportControl) {
 	s.limitPacingRate(control.MaxPacingRate)
 	switch {
 	case s.congestion.isLossless:
@@ -64,7 +64,7 @@ func (s *socket) controlTransport(control scheduler.TransportControl) {
 
 // limitPacingRate takes bytes per second, or 0 for no limit. TCP paces only between offload
 // packets, which deploy/sysctl.conf lets grow beyond a short queue, so it limits their size too.
-func (s *socket) limitPacingRate(byteRate float64) {
+func (s *Socket) limitPacingRate(byteRate float64) {
 	if math.Abs(byteRate-s.congestion.maxPacingRate) <= pacingRateTolerance*byteRate {
 		return
 	}
@@ -79,7 +79,8 @@ func (s *socket) limitPacingRate(byteRate float64) {
 	_ = unix.SetsockoptUint64(s.descriptor, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, limit)
 }
 
-func (s *socket) readTransportState(now time.Duration) (scheduler.TransportState, error) {
+// ReadTransportState implements Control.
+func (s *Socket) ReadTransportState(now time.Duration) (scheduler.TransportState, error) {
 	err := s.updateTCPState(now)
 	state := s.tcp.TransportState
 	if err == nil && state.PendingBytes > 0 {
@@ -88,6 +89,6 @@ func (s *socket) readTransportState(now time.Duration) (scheduler.TransportState
 		queuedBytes, err = rawsocket.GetQueueLength(s.descriptor, unix.SIOCOUTQ)
 		state.PendingBytes = min(state.PendingBytes, queuedBytes)
 	}
-	state.PendingBytes += s.backlogBytes
+	state.PendingBytes += s.BacklogBytes
 	return state, err
 }

@@ -1,4 +1,4 @@
-package fanout
+package socket
 
 import (
 	"errors"
@@ -30,8 +30,8 @@ func limitSendQueue(descriptor, maxUnsentBytes int) error {
 		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(deadPeerTimeout.Milliseconds())))
 }
 
-// countUnsentBytes returns how many of the last bytes written the kernel has never transmitted.
-func (s *socket) countUnsentBytes(now time.Duration) (int, error) {
+// CountUnsentBytes implements Control.
+func (s *Socket) CountUnsentBytes(now time.Duration) (int, error) {
 	unacknowledged, err := rawsocket.GetQueueLength(s.descriptor, unix.SIOCOUTQ)
 	if err != nil || unacknowledged == 0 {
 		return 0, err
@@ -69,7 +69,7 @@ func newTCPState(now time.Duration, info *unix.TCPInfo) tcpState {
 
 // updateTCPState reads TCP_INFO into s.tcp, once for all calls with the same now.
 // unix.GetsockoptTCPInfo would allocate, and is not a raw system call (see package rawsocket).
-func (s *socket) updateTCPState(now time.Duration) error {
+func (s *Socket) updateTCPState(now time.Duration) error {
 	if s.tcp.readTime == now {
 		return nil
 	}

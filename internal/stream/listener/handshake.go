@@ -1,8 +1,7 @@
-package fanout
+package listener
 
 import (
 	"bytes"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"io"
@@ -12,10 +11,9 @@ import (
 
 	"github.com/gobwas/ws"
 
-	"tuvalo.example/spectator/internal/netio/rawsocket"
 	"tuvalo.example/spectator/internal/netio/wsframe"
 	"tuvalo.example/spectator/internal/node/admission"
-	"tuvalo.example/spectator/internal/stream/scheduler"
+	"tuvalo.example/spectator/internal/stream/socket"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -23,19 +21,21 @@ const (
 	// handshakeTimeout runs from accept to Subscribe. It allows three round trips
 	// through a link with a 2 s queue, and a retransmission.
 	handshakeTimeout = 10 * time.Second
-	// maxHandshakeBytes bounds the upgrade request, cookies included, plus Subscribe.
-	maxHandshakeBytes = 32 << 10
+	// MaxHandshakeBytes bounds the upgrade request, cookies included, plus Subscribe.
+	MaxHandshakeBytes = 32 << 10
 	// handshakeReadSize holds a usual Subscribe message.
 	handshakeReadSize = 1024
-	// closeTimeout is how long a client has to read a final Error before the reset.
-	closeTimeout = time.Second
+	// CloseTimeout is how long a client has to read a final Error before the reset.
+	CloseTimeout = time.Second
 )
 
-// handshake takes one connection from accept to a session. Its goroutine owns it.
+// handshake takes one connection from accept to a Session. Its goroutine owns it.
 type handshake struct {
-	engine  *Engine
-	config  *ListenerConfig
-	session *session
+	server *Server
+	config *Config
+	socket *socket.Socket
+	// session is nil until Config.Subscribe has admitted the client.
+	session Session
 	// upgradeTime precedes the write of the WebSocket handshake's response.
 	upgradeTime time.Duration
 	// LimitedReader and Writer carry plaintext.
@@ -43,9 +43,8 @@ type handshake struct {
 	io.Writer
 }
 
-func (e *Engine) runHandshake(connection *net.TCPConn, config *ListenerConfig) {
-	s := newSession(e, config.Kind, connection)
-	h := &handshake{engine: e, config: config, session: s}
+func (s *Server) runHandshake(connection *net.TCPConn, config *Config) {
+	h := &handshake{server: s, config: config}
 	err := h.negotiate(connection)
 	if errors.Is(err, errHandedOver) {
 		return
@@ -53,60 +52,67 @@ func (e *Engine) runHandshake(connection *net.TCPConn, config *ListenerConfig) {
 	if err != nil && !errors.Is(err, admission.ErrReset) {
 		// A reset could overtake the response, so the client closes first.
 		_ = connection.CloseWrite()
-		_ = connection.SetDeadline(time.Now().Add(closeTimeout))
-		_, _ = io.CopyN(io.Discard, connection, maxHandshakeBytes)
+		_ = connection.SetDeadline(time.Now().Add(CloseTimeout))
+		_, _ = io.CopyN(io.Discard, connection, MaxHandshakeBytes)
 	}
-	if !e.handshakes.Remove(connection) && err == nil {
+	if !s.handshakes.Remove(connection) && err == nil {
 		err = net.ErrClosed
 	}
 	if err == nil {
-		err = e.pool.addSession(s)
+		err = h.session.Start()
 	}
-	e.counters.countHandshake(err)
+	s.countHandshake(err)
 	if err != nil {
-		e.logger.Debug("subscriber not accepted", "address", connection.RemoteAddr(), "error", err)
-		s.closeSocket(closedByPeer)
-		if s.stream != nil {
-			s.finish()
+		s.environment.Logger.Debug("subscriber not accepted", "address", connection.RemoteAddr(), "error", err)
+		_ = connection.Close()
+		if h.session != nil {
+			h.session.Abort()
 		}
 	}
 }
 
+func (s *Server) countHandshake(err error) {
+	_, refused := errors.AsType[*protocol.Error](err)
+	_, rejected := errors.AsType[*ws.ConnectionRejectedError](err)
+	switch {
+	case err == nil:
+		s.acceptedCount.Add(1)
+	case refused || rejected || errors.Is(err, admission.ErrReset):
+		s.refusedCount.Add(1)
+	default:
+		s.failedCount.Add(1)
+	}
+}
+
+// AcceptUpgraded continues the handshake of a model's connection, whose WebSocket upgrade was answered at upgradeTime
+// and whose first message has arrived. It sends Accept or the refusal, and does not start the session.
+func (s *Server) AcceptUpgraded(model *socket.Socket, config *Config, upgradeTime time.Duration) (Session, error) {
+	h := &handshake{server: s, config: config, socket: model, upgradeTime: upgradeTime, Writer: model.Plaintext}
+	h.R, h.N = model.Plaintext, MaxHandshakeBytes
+	err := h.answerSubscribe()
+	return h.session, err
+}
+
 // negotiate returns nil once it has sent Accept.
-func (h *handshake) negotiate(connection *net.TCPConn) error {
-	socket := &h.session.socket
-	if err := socket.configure(h.session.getLimits().maxUnsentBytes); err != nil {
+func (h *handshake) negotiate(connection *net.TCPConn) (err error) {
+	if h.socket, err = socket.New(h.server.environment.ReadClock(), connection, h.config.Socket); err != nil {
 		return err
 	}
-	if h.session.adaptsCongestionControl() {
-		// An eviction may close the connection at any time.
-		_ = controlDescriptor(socket.raw, func(int) error {
-			socket.selectInitialAlgorithm(h.engine.readClock())
-			return nil
-		})
-	}
-	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout)) // fails only if the next read does
+	_ = connection.SetDeadline(time.Now().Add(handshakeTimeout)) // fails only if the next read does
 	if h.config.TLS != nil {
-		encrypted := tls.Server(socket.raw, h.config.TLS)
-		if err := encrypted.Handshake(); err != nil {
+		if err := h.socket.AcceptTLS(h.config.TLS); err != nil {
 			return err
 		}
-		socket.plaintext = encrypted
-		h.engine.counters.keyExchanges.Add(1)
+		h.server.keyExchangeCount.Add(1)
 	}
-	h.R, h.N, h.Writer = socket.plaintext, maxHandshakeBytes, socket.plaintext
+	h.R, h.N, h.Writer = h.socket.Plaintext, MaxHandshakeBytes, h.socket.Plaintext
 	if err := h.handOverHTTP(connection); err != nil {
 		return err
 	}
 	if err := h.upgradeToWebSocket(); err != nil {
 		return err
 	}
-	err := h.acceptSubscription()
-	if refusal, ok := errors.AsType[*protocol.Error](err); ok {
-		_ = socket.SetDeadline(time.Now().Add(closeTimeout))
-		_, _ = h.Write(wsframe.AppendRefusal(nil, refusal)) // the connection is closed either way
-	}
-	return err
+	return h.answerSubscribe()
 }
 
 func (h *handshake) upgradeToWebSocket() error {
@@ -135,7 +141,7 @@ func (h *handshake) upgradeToWebSocket() error {
 			return versionOffered
 		},
 		OnBeforeUpgrade: func() (ws.HandshakeHeader, error) {
-			h.upgradeTime = h.engine.readClock()
+			h.upgradeTime = h.server.environment.ReadClock()
 			return nil, toRejection(h.checkRequest(path, host, origin, versionOffered))
 		},
 	}
@@ -166,47 +172,38 @@ func toRejection(err error) error {
 	return ws.RejectConnectionError(ws.RejectionStatus(refusal.HTTPStatus()), ws.RejectionReason(string(body)))
 }
 
+// answerSubscribe sends Accept, or tells the client why it failed.
+func (h *handshake) answerSubscribe() error {
+	err := h.acceptSubscription()
+	if refusal, ok := errors.AsType[*protocol.Error](err); ok {
+		_ = h.socket.Wire.SetDeadline(time.Now().Add(CloseTimeout))
+		_, _ = h.Write(wsframe.AppendRefusal(nil, refusal)) // the connection is closed either way
+	}
+	return err
+}
+
 // acceptSubscription returns a *protocol.Error if the client should be told why it failed.
-func (h *handshake) acceptSubscription() error {
-	subscribe, err := h.readSubscribe()
-	if err != nil {
+func (h *handshake) acceptSubscription() (err error) {
+	request := &Request{Socket: h.socket, Decoder: wsframe.NewDecoder(ws.StateServerSide, h.config.MaxMessageSize)}
+	if request.Subscribe, err = h.readSubscribe(&request.Decoder); err != nil {
 		return err
 	}
-	s, roundTrip := h.session, h.engine.readClock()-h.upgradeTime
+	now := h.server.environment.ReadClock()
+	request.RoundTrip = now - h.upgradeTime
 	accept := &protocol.Accept{
-		Node: h.engine.nodeID, ClientTime: subscribe.ClientTime, ServerTime: protocol.ToMicroseconds(h.engine.readClock()),
-		AckIntervalMillis: int(scheduler.InitialAckInterval.Milliseconds()),
+		Node: h.server.environment.NodeID, ClientTime: request.ClientTime, ServerTime: protocol.ToMicroseconds(now),
 	}
-	if err := h.startSession(subscribe, accept, roundTrip); err != nil {
+	if h.session, err = h.config.Subscribe(request, accept); err != nil {
 		return protocol.AsError(err)
 	}
-	s.ready = rawsocket.Readable // the handshake may have buffered input
-	accept.State, accept.Standby = s.sentState, s.standby != nil
 	if _, err := h.Write(wsframe.AppendMessage(nil, accept)); err != nil {
 		return err
 	}
-	return s.socket.SetDeadline(time.Time{})
+	return h.socket.Wire.SetDeadline(time.Time{})
 }
 
-func (h *handshake) startSession(subscribe *protocol.Subscribe, accept *protocol.Accept, roundTrip time.Duration) error {
-	if h.engine.isDraining() {
-		return protocol.Errorf(protocol.CodeUnavailable, "node %s is draining", h.engine.nodeID)
-	}
-	if authorize := h.config.Authorize; authorize != nil {
-		var err error
-		if h.session.subject, err = authorize(subscribe); err != nil {
-			return err
-		}
-		if subscribe.Standby && subscribe.Paused {
-			return h.session.startStandby(h.engine.readClock(), &standby{subscribe: subscribe, listener: h.config, handshakeRoundTrip: roundTrip})
-		}
-	}
-	return h.session.subscribe(h.engine.readClock(), h.config, subscribe, accept, roundTrip)
-}
-
-// readSubscribe leaves any later input in the session's decoder.
-func (h *handshake) readSubscribe() (*protocol.Subscribe, error) {
-	decoder := &h.session.decoder
+// readSubscribe leaves any later input in decoder.
+func (h *handshake) readSubscribe(decoder *wsframe.Decoder) (*protocol.Subscribe, error) {
 	defer decoder.RetainInput()
 	buffer := make([]byte, handshakeReadSize)
 	for {
@@ -217,15 +214,15 @@ func (h *handshake) readSubscribe() (*protocol.Subscribe, error) {
 				"no Subscribe message within the handshake timeout of %v", handshakeTimeout)
 		case errors.Is(err, io.EOF) && h.N == 0:
 			return nil, protocol.Errorf(protocol.CodeBadRequest,
-				"no Subscribe message within the first %d bytes", maxHandshakeBytes)
+				"no Subscribe message within the first %d bytes", MaxHandshakeBytes)
 		case err != nil:
 			return nil, err
 		case opCode == ws.OpBinary:
 			return parseSubscribe(payload)
 		case opCode == ws.OpPing:
-			h.session.socket.writePlaintext(wsframe.AppendFrame(nil, ws.OpPong, payload))
+			h.socket.WritePlaintext(wsframe.AppendFrame(nil, ws.OpPong, payload))
 		case opCode == ws.OpClose:
-			h.session.socket.writePlaintext(wsframe.AppendClose(nil, ws.StatusNormalClosure))
+			h.socket.WritePlaintext(wsframe.AppendClose(nil, ws.StatusNormalClosure))
 			return nil, io.EOF
 		}
 	}
