@@ -57,3 +57,13 @@ Reading the code for that case showed another, in which retention could delete a
 A new keep finds the match kept, and succeeds without a change. Then the node returns with the higher version. Now each keep raises the version above the next cancellation's, and a cancellation is written only once two nodes hold
 the version that it cancels, so no higher one can exist unseen. That costs a second round to the archive nodes. `TestUnconfirmedCancellationDoesNotUndoALaterKeep` and
 `TestOnlyAKeepTakesEffectWithoutAQuorumOfArchiveNodes` fail without it.
+
+## A reschedule that a restore undid
+
+In seed 5688943, a match was rescheduled after a backup, and started while one of its nodes was down. After a loss of etcd that node answered first, and knew the match only from its origin. The rebuilt record took the
+backup's schedule, gained versions with each ledger, and then replaced the other nodes' correct copies. It changed `started_at` too.
+
+The version must not order what a record has only inferred. Such a record is now marked, and takes its schedule and start from any copy that has recorded them, on archive nodes as in etcd
+(`TestRecordThatIsRebuiltFromOneNodeAndABackupYieldsToTheRecordedStart`). A counter of schedule changes was rejected, because a rollback repeats it too.
+
+One case remains, from reading. Scheduling needs no archive node, so a request succeeds after a rollback of etcd while the nodes with the lost changes are down. If two or more were lost, they replace it when they return.

@@ -19,7 +19,8 @@ The history has no ticket requests of Go clients. The first cause follows from t
 
 An answer is `stale` unless a linearizable read that began in the last 1.5 s has confirmed the cache. `HasQuorum` was too late for that: it waits for a timeout of 2.5 s, and stays true
 during a pause of the process. A description is also stale while two archive nodes may know a later record. The cache no longer gives an interruption to anyone, because relays end viewers at one.
-A stale answer has the header `Tuvalo-Stale`, after which the Go client, the browser client and a forwarding relay ask another coordinator first.
+Lists and tickets were at first marked only without a quorum. In seeds 5688943 and 5692473, they showed started matches as scheduled during a restore. They are now stale too while two archive nodes are uncompared, also at relays
+(`TestListsAreStaleUntilEnoughArchiveNodesAreCompared`). A coordinator's stale answer has the header `Tuvalo-Stale`, after which the Go client, the browser client and a forwarding relay ask another coordinator first.
 
 | Option, compared by reasoning | Why not |
 |---|---|

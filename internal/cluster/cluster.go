@@ -98,6 +98,8 @@ type MatchRecord struct {
 	ReleasedEnd time.Time `json:"released_end,omitzero"`
 	// IsStartsAtUnknown marks a record that was rebuilt from nodes that held no copy of it.
 	IsStartsAtUnknown bool `json:"starts_at_unknown,omitempty"`
+	// IsStartInferred marks a started record whose schedule and StartedAt come from no copy that had started.
+	IsStartInferred bool `json:"start_inferred,omitempty"`
 	// LegacyDisks holds prefixes of the disk IDs that Archives had when a release without ledgers started the match.
 	// The first decision clears it.
 	LegacyDisks []string `json:"archive_disks,omitempty"`

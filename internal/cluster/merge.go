@@ -45,6 +45,7 @@ func MergeRecords(first, second MatchRecord) MatchRecord {
 	for _, epoch := range other.Decision.Epochs {
 		merged.AddEpochAfterEnd(epoch)
 	}
+	merged.adoptRecordedStart(&other)
 	if merged.IsStartsAtUnknown {
 		merged.StartsAt, merged.IsStartsAtUnknown = other.StartsAt, other.IsStartsAtUnknown
 		merged.Title = cmp.Or(merged.Title, other.Title)

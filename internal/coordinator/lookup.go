@@ -42,7 +42,7 @@ type foundRecord struct {
 
 // findMatch returns a record of id that passes check. A cached one needs no quorum.
 func (s *server) findMatch(ctx context.Context, id string, check recordCheck) (foundRecord, error) {
-	isStale := !s.store.IsCacheCurrent() // before the read, which a confirmation could follow
+	isStale := !s.store.IsCacheCurrent() || s.mayLackRecords() // before the read, which a confirmation could follow
 	if record, isUsable := s.getCachedRecord(id, check); isUsable {
 		return foundRecord{MatchRecord: record, IsStale: isStale}, nil
 	}

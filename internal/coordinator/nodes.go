@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
@@ -37,7 +38,9 @@ type nodeTable struct {
 	isolated bool
 	// reachedExpectedNodes is true once Config.ExpectedNodes, if set, have been ready.
 	reachedExpectedNodes bool
-	audience             audienceHistory
+	// comparedLoadCount is the store's LoadCount for which mayLackRecords has found enough archive nodes compared, or 0.
+	comparedLoadCount atomic.Uint64
+	audience          audienceHistory
 	// getViewerCounts caches audience.countViewers. Callers must not modify the results.
 	getViewerCounts func() (total int, byMatch map[string]int)
 	// getQuality caches computeQuality. Callers must not modify the results.

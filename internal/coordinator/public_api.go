@@ -56,7 +56,7 @@ func (s *server) newPublicHandler() http.Handler {
 	handleViewers := func(endpoint joins.Endpoint, handler jsonHandler) {
 		mux.Handle(endpoint.Pattern, s.publicServer.Deprioritize(s.requireScope(handler, endpoint.Scopes...)))
 	}
-	handleViewers(joins.ListEndpoint, s.handleListMatches)
+	handleViewers(joins.ListEndpoint, s.markIncompleteLists(s.handleListMatches))
 	handleViewers(joins.MatchEndpoint, s.handleGetMatch)
 	handleViewers(joins.TicketEndpoint, func(request *http.Request, _ string) (any, error) {
 		ticketRequest, err := joins.ParseTicketRequest(request, getVerifiedToken(request))

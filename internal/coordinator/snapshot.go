@@ -76,8 +76,10 @@ func (s *server) publishSnapshot(ctx context.Context) {
 	if !s.store.HasQuorum() || !table.hasHeardEveryNode() || table.isolated {
 		return
 	}
+	mayLackRecords := s.mayLackRecords()
 	current, err := s.buildSnapshot(ctx, table)
 	if err == nil {
+		current.MayLackRecords = mayLackRecords
 		err = s.snapshots.Append(current)
 	}
 	if err != nil {

@@ -38,6 +38,7 @@ func mergeCopies(match *store.Match, saved *cluster.MatchRecord, replicas []node
 	match.MatchRecord = nodeapi.MergeRecord(match.MatchRecord, replicas)
 	match.Match, match.Incarnation = previous.Match, previous.Incarnation
 	recordedEpoch := match.Epoch
+	match.IsStartInferred = match.IsStartInferred || recordedEpoch == 0
 	mergeEpochs(&match.MatchRecord, &union)
 	if union.Deleted {
 		match.ImportDeletion()

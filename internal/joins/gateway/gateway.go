@@ -143,7 +143,7 @@ func (g *Gateway) issueTicket(latest *receivedSnapshot, request *http.Request, t
 	}
 	// Ticket requests are spread over all relays, so this one's backlog stands for theirs, before any report shows it.
 	ticket.Full = ticket.Full || g.hasJoinBacklog()
-	ticket.Stale = !latest.isNewerThan(maxSnapshotAge)
+	ticket.Stale = !latest.isNewerThan(maxSnapshotAge) || latest.MayLackRecords
 	g.ticketCount.Inc()
 	return ticket, true
 }
@@ -156,10 +156,12 @@ func listMatches(latest *receivedSnapshot, request *http.Request, token auth.Ver
 		return nil, false
 	}
 	matches := getMatches()
-	return list.SelectPage(len(matches), func(index int) protocol.MatchInfo { return matches[index] }), true
+	page := list.SelectPage(len(matches), func(index int) protocol.MatchInfo { return matches[index] })
+	return joins.MarkStale(page, latest.MayLackRecords), true
 }
 
 func describeMatch(latest *receivedSnapshot, request *http.Request, token auth.VerifiedToken) (any, bool) {
 	match, isKnown := latest.Matches[request.PathValue("match")]
+	match.Stale = match.Stale || latest.MayLackRecords
 	return match.MatchInfo, isKnown && (match.Delay == 0 || !token.IsUndelayed && !joins.AsksForUndelayed(request))
 }

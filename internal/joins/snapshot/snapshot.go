@@ -21,13 +21,15 @@ type Snapshot struct {
 	Matches map[string]Match
 }
 
-// Relays is the input of placement.
+// Relays is the input of placement, and whatever else each update repeats.
 type Relays struct {
 	// Members is ordered by ID. Loads has the same order.
 	Members []Member `json:"members,omitzero"`
 	Loads   []Load   `json:"loads"`
 	// TokenKeys are the IDs of the keys whose tokens the coordinator accepts.
 	TokenKeys []string `json:"token_keys,omitempty"`
+	// MayLackRecords is true while archive nodes may know more of the matches than the coordinator does.
+	MayLackRecords bool `json:"may_lack_records,omitempty"`
 }
 
 // Member is the part of a relay's report that seldom changes.

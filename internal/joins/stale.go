@@ -1,0 +1,18 @@
+package joins
+
+import (
+	"slices"
+
+	"tuvalo.example/spectator/protocol"
+)
+
+// MarkStale returns list with Stale set in the page and in each match, if isStale.
+func MarkStale(list protocol.MatchList, isStale bool) protocol.MatchList {
+	if isStale {
+		list.Stale, list.Matches = true, slices.Clone(list.Matches)
+		for index := range list.Matches {
+			list.Matches[index].Stale = true
+		}
+	}
+	return list
+}
