@@ -12,3 +12,8 @@ had read before, except that it accepts a new end if a restore preceded the dele
 retention's log line, the times of the restores, and each match's ends and bytes on each node.
 
 **Cost.** None.
+
+## An End that replaces an interruption
+
+Once a match with an alias kept saving, seed 2 failed in 6 of 48 runs. The test had read such a match as interrupted, and its End was recorded over a second later, after another match's. Retention rightly deleted that other
+match first, and the test still ordered the two by the interruption. It now takes the End's time if that preceded the deletion. A finished match whose end moves is judged as before. Seed 2 then passed 24 of 24 runs.

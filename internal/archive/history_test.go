@@ -50,6 +50,8 @@ type matchHistory struct {
 	mayBeDeleted bool
 	// mayBeKept is true after a request to keep it, and isKept after one that succeeded.
 	mayBeKept, isKept bool
+	// isListedAsInterrupted is true if listedEnd is that of an interruption, which an End replaces.
+	isListedAsInterrupted bool
 }
 
 // recordedEncoder writes one epoch.

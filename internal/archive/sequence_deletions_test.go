@@ -41,13 +41,17 @@ func (l *retentionLog) findDeletion(key cluster.MatchKey) (line string, deletedA
 
 // checkDeletions stops the test unless each of deleted was permitted by the ends that were read before its deletion.
 // A restored coordinator can date an end again (LD28), so the end in records applies if a restore preceded the deletion.
+// It also does if it has replaced an interruption before then, as the End of a match with an alias does.
 func (s *sequence) checkDeletions(deleted, records []cluster.MatchRecord) {
 	for _, match := range deleted {
 		if match.Epoch == 0 || match.State != protocol.MatchDeleted {
 			continue // a cancelled schedule, which its recording may have replaced since the list
 		}
 		line, deletedAt := s.retentionLog.findDeletion(match.Key())
-		s.recordListedEnds(records, func(recorded *matchHistory) bool {
+		s.recordListedEnds(records, func(recorded *matchHistory, current *cluster.MatchRecord) bool {
+			if recorded.isListedAsInterrupted && current.IsFinished() && current.EndedAt.Before(deletedAt) {
+				return true
+			}
 			return slices.ContainsFunc(s.restoreTimes, func(restoredAt time.Time) bool {
 				return restoredAt.After(recorded.endedBefore) && restoredAt.Before(deletedAt)
 			})
@@ -58,11 +62,11 @@ func (s *sequence) checkDeletions(deleted, records []cluster.MatchRecord) {
 		}
 		s.history.markDeleted(match.Key())
 	}
-	s.recordListedEnds(records, func(*matchHistory) bool { return true })
+	s.recordListedEnds(records, func(*matchHistory, *cluster.MatchRecord) bool { return true })
 }
 
 // recordListedEnds updates listedEnd and endedBefore of the matches that satisfy isSelected.
-func (s *sequence) recordListedEnds(records []cluster.MatchRecord, isSelected func(*matchHistory) bool) {
+func (s *sequence) recordListedEnds(records []cluster.MatchRecord, isSelected func(*matchHistory, *cluster.MatchRecord) bool) {
 	s.history.mutex.Lock()
 	defer s.history.mutex.Unlock()
 	for _, match := range records {
@@ -76,7 +80,10 @@ func (s *sequence) recordListedEnds(records []cluster.MatchRecord, isSelected fu
 		if !end.IsZero() && recorded.manifestEnd.After(end) {
 			end = recorded.manifestEnd
 		}
-		if !end.Equal(recorded.listedEnd) && isSelected(recorded) {
+		if !isSelected(recorded, &match) {
+			continue
+		}
+		if recorded.isListedAsInterrupted = match.Abandoned; !end.Equal(recorded.listedEnd) {
 			recorded.listedEnd, recorded.endedBefore = end, time.Now()
 		}
 	}
