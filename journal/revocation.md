@@ -31,6 +31,16 @@ Signed replay URLs were shared by all viewers, so they could not be revoked. A r
 cache is keyed by the match, and loses nothing. The URL of `--replay-url` stays shared: with a subject, a CDN would store each recording once per viewer, and
 would still answer from its cache without asking.
 
+## Measured
+
+Three coordinators, three relays and the clients shared three cores, with TLS. The list had about 10,000 subjects.
+
+| Question | Result |
+|---|---|
+| From the API's answer until all three relays had closed the subject's connections | 0.15 to 0.60 s in five runs, and 0.46 to 0.87 s in five runs with one coordinator paused |
+| Revocations per second from eight clients | 280 with an empty list, and 85 with a full one, because each change copies the list |
+| Firefox playing an RTMP stream, after the loss of a relay, an archive node and an origin | It showed the removal after 1.1 s |
+
 ## Smaller choices
 
 - **A new code, `revoked`.** With `forbidden`, the pages would ask for another token, and the player could not name the cause.

@@ -55,7 +55,7 @@ func (s peekedSocket) Write(data []byte) (int, error) {
 func (s *server) serveConnection(ctx context.Context, socket *net.TCPConn) {
 	defer socket.Close()
 	defer s.pending.Remove(socket)
-	logger := s.Logger.With("address", socket.RemoteAddr())
+	logger := s.Logger.With("address", socket.RemoteAddr().String())
 	timeout := time.AfterFunc(handshakeTimeout, func() { _ = socket.Close() })
 	defer timeout.Stop()
 	c, isEncrypted, err := s.openConnection(socket)
