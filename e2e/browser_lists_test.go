@@ -95,6 +95,15 @@ func checkSearchAndBack(s *browserSite) {
 	s.runScript("setTimeout(() => history.back())")
 	s.waitUntil(cardTitles + " === 'semifinal,recorded' && scrollY === 100 && performance.getEntriesByType('navigation')[0].type === 'back_forward'")
 
+	s.runScript(`const input = document.getElementById('ended-before');
+		input.value = '2020-01-01T00:00';
+		input.dispatchEvent(new Event('change'))`)
+	s.waitForText("summary", "No match finished in this time range")
+	s.waitUntil("location.search.includes('ended_before=2020')")
+	// The list now lacks both recordings, so only the search of IDs can find one.
+	s.enterText("search", "semi")
+	s.waitUntil(cardTitles + " === 'semifinal'")
+
 	s.openPage("/")
 	s.enterText("search", "FINAL ")
 	s.waitUntil(cardTitles + " === 'final,semifinal'")

@@ -10,6 +10,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [Baseline](baseline.md)
 - [Measurements of the first three versions](earlier-measurements.md)
 - [What broke on many machines](scale.md)
+- [Measuring a cluster with a long history](history-benchmark.md)
 - [The peak in 128 sites](peak.md)
 - [Audit findings](audit.md)
 - [What the capacity benchmark measures](capacity-benchmark.md)
@@ -91,6 +92,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [An End that no coordinator has heard of](match-end.md)
 - [A coordinator that returns with an old or empty disk](coordinator-rejoin.md)
 - [Rebuilding and bounding the coordinators' records](catalog-rebuild.md)
+- [Finished matches cost nothing until they differ](match-index.md)
 - [Acting on a record that may be stale](stale-records.md)
 
 ## Archive

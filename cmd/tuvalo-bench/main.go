@@ -8,10 +8,12 @@ import (
 	"os"
 	"os/signal"
 	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
 
+	"tuvalo.example/spectator/internal/testing/bench/history"
 	"tuvalo.example/spectator/internal/testing/bench/runner"
 )
 
@@ -21,6 +23,7 @@ type commandLine struct {
 	Shard    shardCommand    `cmd:"" help:"Run this host's part of a scenario that spans several hosts."`
 	Merge    mergeCommand    `cmd:"" help:"Judge a run by the shard files of all its hosts."`
 	Capacity capacityCommand `cmd:"" help:"Find the most viewers per relay core with which a scenario passes."`
+	History  historyCommand  `cmd:"" help:"Fill a cluster with finished matches, and check that they do not slow it down."`
 	Playback playbackCommand `cmd:"" help:"Measure what Chromium's player shows on slow and jittery links."`
 	Visit    visitCommand    `cmd:"" hidden:"" help:"Run one playback trial for a parent tuvalo-bench process."`
 	Trial    trialCommand    `cmd:"" hidden:"" help:"Run one capacity trial for a parent tuvalo-bench process."`
@@ -53,7 +56,7 @@ func main() {
 		kong.Name("tuvalo-bench"),
 		kong.Description("Check the spectator service's promises. Start with: tuvalo-bench run scenarios/smoke.yaml"),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
-		kong.Vars{"base_port": strconv.Itoa(runner.DefaultBasePort)},
+		kong.Vars{"base_port": strconv.Itoa(runner.DefaultBasePort), "history_phases": strings.Join(history.ListPhases(), ",")},
 		kong.BindFor(ctx),
 	)
 	invocation.FatalIfErrorf(invocation.Run())

@@ -56,6 +56,8 @@ func (s *server) newHandler(ctx context.Context) http.Handler {
 	addRoute("POST "+nodeapi.RecordsPath, newJSONHandler(s.mergeRecords), cluster.RoleCoordinator)
 	addRoute("POST "+nodeapi.MergePath, newJSONHandler(s.mergeMarkers), cluster.RoleCoordinator)
 	addRoute("POST "+nodeapi.InventoryPath, newJSONHandler(s.listInventory), cluster.RoleCoordinator)
+	addRoute("POST "+nodeapi.ComparisonPath, newJSONHandler(s.compareCopies), cluster.RoleCoordinator)
+	addRoute("POST "+nodeapi.TombstonesPath, newJSONHandler(s.listTombstones), cluster.RoleCoordinator)
 	addRoute("POST "+nodeapi.KeyframePath, newJSONHandler(s.findKeyframe), cluster.RoleRelay)
 	addRoute("POST "+nodeapi.KeyframeListPath, newJSONHandler(s.listKeyframes), cluster.RoleRelay, cluster.RoleCoordinator)
 	addRoute("POST "+nodeapi.SamplesPath, newJSONHandler(s.listSamples), cluster.RoleRelay)
@@ -150,6 +152,14 @@ func (s *server) listInventory(
 		}
 	}
 	return page, err
+}
+
+func (s *server) compareCopies(_ context.Context, query nodeapi.ComparisonQuery) (nodeapi.ComparisonPage, error) {
+	return s.store.CompareCopies(query)
+}
+
+func (s *server) listTombstones(_ context.Context, after cluster.MatchKey) ([]cluster.MatchKey, error) {
+	return s.store.ListTombstones(after, nodeapi.MaxBatchSize)
 }
 
 func (s *server) findKeyframe(ctx context.Context, query nodeapi.KeyframeQuery) (sequence uint32, err error) {

@@ -47,7 +47,7 @@ func (s *server) handleBackup(request *http.Request, _ string) (any, error) {
 			page.Records = append(page.Records, match.MatchRecord)
 		}
 	}
-	return limitPageSize(page), err
+	return limitPageSize(page, getMatchID), err
 }
 
 // checkCatalogComplete returns an error while a saved match may lack a record.

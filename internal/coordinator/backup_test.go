@@ -46,8 +46,8 @@ func TestPageOfLargeRecordsEndsAtItsSizeLimit(t *testing.T) {
 	for index := range records {
 		records[index].Match, records[index].Title = fmt.Sprint("match-", index), strings.Repeat("x", 300<<10) // as the largest decision
 	}
-	first := limitPageSize(membership.MatchPage{Records: records})
-	second := limitPageSize(membership.MatchPage{Records: records[len(first.Records):], Next: "later"})
+	first := limitPageSize(membership.MatchPage{Records: records}, getMatchID)
+	second := limitPageSize(membership.MatchPage{Records: records[len(first.Records):], Next: "later"}, getMatchID)
 	requireEqual(t, "record counts and cursors", []any{len(first.Records), first.Next, len(second.Records), second.Next},
 		[]any{20, "match-19", 10, "later"})
 }

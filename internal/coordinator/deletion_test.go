@@ -24,6 +24,9 @@ func (f *fixture) serveReplicas(getLastSequence func(match string) uint32) {
 func (f *fixture) serveReplicasOn(members []*localcluster.Node, getLastSequence func(match string) uint32) {
 	for _, member := range members {
 		server := &http.Server{Handler: jsonHandler(func(request *http.Request, _ string) (any, error) {
+			if request.URL.Path == nodeapi.ComparisonPath { // no match is settled
+				return nodeapi.ComparisonPage{EndShard: cluster.ShardCount}, nil
+			}
 			var queries []nodeapi.ReplicaQuery
 			err := httpapi.ReadJSON(request, 1<<20, &queries)
 			replicas := make([]nodeapi.Replica, len(queries))

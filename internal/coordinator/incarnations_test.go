@@ -11,6 +11,7 @@ import (
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/localcluster"
+	"tuvalo.example/spectator/internal/testing/inventorytest"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
@@ -20,6 +21,14 @@ type emptyArchives struct{}
 
 func (emptyArchives) ListInventory(context.Context, string, nodeapi.InventoryQuery) (nodeapi.InventoryPage, error) {
 	return nodeapi.InventoryPage{}, nil
+}
+
+func (emptyArchives) CompareCopies(_ context.Context, node string, query nodeapi.ComparisonQuery) (nodeapi.ComparisonPage, error) {
+	return inventorytest.CompareCopies(node, nil, query)
+}
+
+func (emptyArchives) ListTombstones(context.Context, string, cluster.MatchKey) ([]cluster.MatchKey, error) {
+	return nil, nil
 }
 
 func (emptyArchives) ListReplicas(_ context.Context, _ string, keys []cluster.MatchKey) ([]nodeapi.Replica, error) {

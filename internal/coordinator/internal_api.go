@@ -8,6 +8,7 @@ import (
 
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
+	"tuvalo.example/spectator/internal/coordinator/catalog"
 	"tuvalo.example/spectator/internal/coordinator/consensus"
 	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/joins/snapshot"
@@ -35,7 +36,11 @@ func (s *server) newInternalHandler(member *consensus.Member, publicHandler http
 				return nil, err
 			}
 		}
-		return s.listArchiveMatches(request.Context(), query.Get("archive"), query.Get("after"), query.Has("current"))
+		if query.Has("current") {
+			return s.listCurrentMatches(request.Context(), query.Get("archive"), query.Get("after"))
+		}
+		records, next, err := s.catalog.ListRepairs(request.Context(), query.Get("archive"), query.Get("after"))
+		return limitPageSize(membership.MatchPage{Records: records, Next: next}, catalog.FormatRepairCursor), err
 	})
 	mux.Handle("GET "+membership.MatchesPath, s.requireRole(cluster.RoleArchive, listMatches))
 	mux.Handle("POST "+matchPath+"/end", s.requireRole(cluster.RoleOrigin, jsonHandler(s.handleEndMatch)))

@@ -112,44 +112,9 @@ func (s *server) listCachedMatches(request joins.ListRequest, token auth.Verifie
 	return list, nil
 }
 
-// listStoredMatches reads pages of growing size. It returns fewer than limit
-// matches before the last page if a page of scanPageSize records did not fill the list.
-func (s *server) listStoredMatches(
-	ctx context.Context, token auth.VerifiedToken, after string, limit int, states ...protocol.MatchState,
-) (protocol.MatchList, error) {
-	list := protocol.MatchList{Matches: []protocol.MatchInfo{}, Next: after}
-	for pageSize := limit; ; pageSize = min(4*pageSize, scanPageSize) {
-		matches, next, err := s.store.ScanMatches(ctx, list.Next, pageSize)
-		if err != nil {
-			return protocol.MatchList{}, err
-		}
-		for _, match := range matches {
-			if !match.IsConfirmed() {
-				continue
-			}
-			view := selectView(&match.MatchRecord, token)
-			if isInterrupted := view.Abandoned && slices.Contains(states, protocol.MatchInterrupted); !isInterrupted && !slices.Contains(states, view.State) {
-				continue
-			}
-			if len(list.Matches) == limit {
-				list.Next = list.Matches[limit-1].Match
-				return list, nil
-			}
-			list.Matches = append(list.Matches, s.describeView(&match.MatchRecord, token))
-		}
-		if list.Next = next; next == "" || len(list.Matches) == limit || pageSize == scanPageSize {
-			return list, nil
-		}
-	}
-}
-
-// listArchiveMatches omits the decided matches if isCurrent, so that its cost does not grow with their number.
-func (s *server) listArchiveMatches(ctx context.Context, archiveID, after string, isCurrent bool) (membership.MatchPage, error) {
-	scanMatches := s.store.ScanMatches
-	if isCurrent {
-		scanMatches = s.store.ScanCachedMatches
-	}
-	matches, next, err := scanMatches(ctx, after, scanPageSize)
+// listCurrentMatches returns a page of the cached matches of an archive node, and the ends of its log.
+func (s *server) listCurrentMatches(ctx context.Context, archiveID, after string) (membership.MatchPage, error) {
+	matches, next, err := s.store.ScanCachedMatches(ctx, after, scanPageSize)
 	page := membership.MatchPage{Next: next}
 	page.LogEnds = []cluster.LogEnd{s.nodes.Load().reports[archiveID].LogEnd, s.store.ListNodes()[archiveID].LogEnd}
 	for _, match := range matches {
@@ -157,14 +122,16 @@ func (s *server) listArchiveMatches(ctx context.Context, archiveID, after string
 			page.Records = append(page.Records, match.MatchRecord)
 		}
 	}
-	return limitPageSize(page), err
+	return limitPageSize(page, getMatchID), err
 }
 
+func getMatchID(match *cluster.MatchRecord) string { return match.Match }
+
 // limitPageSize leaves the records beyond maxPageSize to the next page.
-func limitPageSize(page membership.MatchPage) membership.MatchPage {
+func limitPageSize(page membership.MatchPage, formatCursor func(*cluster.MatchRecord) string) membership.MatchPage {
 	for records := range cluster.SplitRecords(page.Records, scanPageSize, maxPageSize) {
 		if len(records) < len(page.Records) {
-			page.Records, page.Next = records, records[len(records)-1].Match
+			page.Records, page.Next = records, formatCursor(&records[len(records)-1])
 		}
 		break
 	}

@@ -168,9 +168,8 @@ func TestMatchLifeCycleSurvivesRestart(t *testing.T) {
 	f.waitForCondition("the restarted coordinator hears relay-0", func() bool { return f.findNodeStatus("relay-0").Ready })
 	testenv.RequireNoError(t, f.callAPI(0, http.MethodGet, "/v1/matches/b/replay-ticket", nil))
 	testenv.RequireCode(t, f.callAPI(0, http.MethodGet, "/v1/matches/c/replay", nil), protocol.CodeUnknownMatch)
-	records := testenv.Must(f.agents["archive-1"].ListArchiveMatches(t.Context(), "archive-1", "b"))(t).Records
-	requireEqual(t, "record count", len(records), 3)
-	requireEqual(t, "state of the tombstone", records[0].State, protocol.MatchDeleted)
+	records := testenv.Must(f.agents["archive-1"].ListArchiveMatches(t.Context(), "archive-1", ""))(t).Records
+	requireEqual(t, "count of the records that an empty node lacks", len(records), 4)
 }
 
 func TestMatchWithoutEncoderIsAbandonedAndCanReturn(t *testing.T) {

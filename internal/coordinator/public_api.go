@@ -139,17 +139,11 @@ func (s *server) handleListMatches(request *http.Request, _ string) (any, error)
 		return nil, err
 	}
 	token := getVerifiedToken(request)
-	switch state, after, limit := list.State, list.After, list.Limit; state {
-	case protocol.MatchLive, protocol.MatchScheduled:
-		page, err := s.listCachedMatches(list, token)
-		return addStaleHeader(page, page.Stale), err
-	case protocol.MatchInterrupted, protocol.MatchEnded, protocol.MatchDeleted:
-		return s.listStoredMatches(request.Context(), token, after, limit, state)
-	case "all":
-		return s.listStoredMatches(request.Context(), token, after, limit, protocol.MatchLive, protocol.MatchEnded)
-	default:
-		return nil, protocol.Errorf(protocol.CodeBadRequest, "state %.40q must be scheduled, live, interrupted, ended, deleted or all", state)
+	if list.State != protocol.MatchLive && list.State != protocol.MatchScheduled {
+		return s.listStoredMatches(request.Context(), token, list.ListQuery)
 	}
+	page, err := s.listCachedMatches(list, token)
+	return addStaleHeader(page, page.Stale), err
 }
 
 func (s *server) handlePublish(request *http.Request, match string) (any, error) {

@@ -3,19 +3,11 @@
 package joins
 
 import (
-	"cmp"
 	"net/http"
-	"sort"
-	"strconv"
 
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/protocol"
-)
-
-const (
-	defaultListLimit = 100
-	maxListLimit     = 1000
 )
 
 // Endpoint is a pattern of http.ServeMux, and the scopes of which a request's token needs one.
@@ -61,44 +53,6 @@ func ParseTicketRequest(request *http.Request, token auth.VerifiedToken) (Ticket
 	canWait := request.URL.Query().Get("wait") == "true"
 	site, err := ParseSite(request, token)
 	return TicketRequest{Match: request.PathValue("match"), CanWait: canWait, Token: token, Site: site}, err
-}
-
-// ListRequest holds the parameters of ListEndpoint.
-type ListRequest struct {
-	// State is not validated.
-	State protocol.MatchState
-	After string
-	Limit int
-}
-
-// ParseListRequest applies the defaults.
-func ParseListRequest(request *http.Request) (list ListRequest, err error) {
-	query := request.URL.Query()
-	list = ListRequest{
-		State: cmp.Or(protocol.MatchState(query.Get("state")), protocol.MatchLive),
-		After: query.Get("after"), Limit: defaultListLimit,
-	}
-	if text := query.Get("limit"); text != "" {
-		list.Limit, err = strconv.Atoi(text)
-		if err != nil || list.Limit < 1 || list.Limit > maxListLimit {
-			err = protocol.Errorf(protocol.CodeBadRequest, "limit %.40q must be an integer between 1 and %d", text, maxListLimit)
-		}
-	}
-	return list, err
-}
-
-// SelectPage answers r from all matchCount matches of its State, which getMatch returns in the order of their IDs.
-func (r ListRequest) SelectPage(matchCount int, getMatch func(index int) protocol.MatchInfo) protocol.MatchList {
-	start := sort.Search(matchCount, func(index int) bool { return getMatch(index).Match > r.After })
-	end := min(start+r.Limit, matchCount)
-	list := protocol.MatchList{Matches: make([]protocol.MatchInfo, 0, end-start)}
-	for index := start; index < end; index++ {
-		list.Matches = append(list.Matches, getMatch(index))
-	}
-	if end < matchCount {
-		list.Next = getMatch(end - 1).Match
-	}
-	return list
 }
 
 // AsksForUndelayed reports whether request has protocol.UndelayedParameter.

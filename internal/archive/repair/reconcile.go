@@ -34,7 +34,8 @@ type round struct {
 	// skipped holds this node, and the peers that have failed. The round does not ask them.
 	skipped map[string]bool
 	// isRequested is true if the matches come from Request, and their records from the node's own store.
-	isRequested bool
+	isRequested       bool
+	storedRecordCount int
 
 	roundMutex   sync.Mutex // guards the fields below
 	pendingCount int
@@ -92,6 +93,7 @@ func (r *round) storeRecords(ctx context.Context, page []cluster.MatchRecord) er
 	if err := r.Store.MergeMatches(ctx, missing); err != nil && len(missing) > 0 {
 		return fmt.Errorf("store the records of %d matches: %w", len(missing), err)
 	}
+	r.storedRecordCount += len(missing)
 	return nil
 }
 

@@ -11,7 +11,7 @@ func TestMatchThatAnotherRoundIsRepairingIsRequestedAgain(t *testing.T) {
 	repairer.inProgress.Store(match.Key(), struct{}{})
 	current := repairer.newRound()
 	current.recordResult(match.Key(), current.reconcileMatch(t.Context(), &match, nil))
-	if _, isRequested := repairer.requested[match.Key()]; !isRequested {
-		t.Errorf("the requested matches are %v; expected %s", repairer.requested, match.Key())
+	if _, isRequested := repairer.requests.matches[match.Key()]; !isRequested {
+		t.Errorf("the requested matches are %v; expected %s", repairer.requests.matches, match.Key())
 	}
 }

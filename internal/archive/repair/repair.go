@@ -28,10 +28,9 @@ const (
 	retryInterval = 250 * time.Millisecond
 	// requestInterval separates two rounds of requested repairs. A decision may wait for one.
 	requestInterval = 50 * time.Millisecond
-	// sweepPausePerMatch lengthens the pause between sweeps on a large node, which so
-	// compares at most 1,000 matches per second on average.
+	// sweepPausePerMatch lengthens the pause between sweeps, which so compare at most 1,000 matches per second in vain.
 	sweepPausePerMatch = time.Millisecond
-	// maxRequestedMatches bounds the queue of Request. The sweep covers the rest.
+	// maxRequestedMatches bounds a requestQueue. The sweep covers the rest.
 	maxRequestedMatches = 65536
 	catalogTimeout      = 10 * time.Second
 	// coordinatorStartDuration covers the election of coordinators that start together with this node.
@@ -51,7 +50,7 @@ type Config struct {
 	Catalog Catalog
 	Peers   *nodeapi.Client
 	Logger  *slog.Logger
-	// SweepInterval is the least pause between two comparisons of all matches.
+	// SweepInterval is the least pause between two sweeps over the matches that may need repair.
 	SweepInterval  time.Duration
 	BytesPerSecond rate.Limit
 }
@@ -59,22 +58,56 @@ type Config struct {
 // Repairer is safe for concurrent use.
 type Repairer struct {
 	Config
-	limiter       *rate.Limiter
-	backlog       atomic.Int64 // as of finishStart or the last sweep
-	copyingCount  atomic.Int64 // matches that running rounds have found incomplete
-	copiedFrames  atomic.Int64
-	inProgress    sync.Map // cluster.MatchKey -> struct{}
-	requestsReady chan struct{}
+	limiter      *rate.Limiter
+	backlog      atomic.Int64 // as of finishStart or the last sweep
+	copyingCount atomic.Int64 // matches that running rounds have found incomplete
+	copiedFrames atomic.Int64
+	inProgress   sync.Map // cluster.MatchKey -> struct{}
+	// requests passes the settled matches on to settledRequests, so that no decision waits for the copy of a whole recording.
+	requests, settledRequests *requestQueue
+}
 
-	mutex     sync.Mutex
-	requested map[cluster.MatchKey]struct{} // guarded by mutex
+// requestQueue is safe for concurrent use.
+type requestQueue struct {
+	ready   chan struct{}
+	mutex   sync.Mutex
+	matches map[cluster.MatchKey]struct{}
+}
+
+func newRequestQueue() *requestQueue {
+	return &requestQueue{ready: make(chan struct{}, 1), matches: map[cluster.MatchKey]struct{}{}}
+}
+
+func (q *requestQueue) addMatch(match cluster.MatchKey) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.matches) < maxRequestedMatches {
+		q.matches[match] = struct{}{}
+		wait.Notify(q.ready)
+	}
+}
+
+// serve calls handle with all queued matches whenever there are some, until ctx ends.
+func (q *requestQueue) serve(ctx context.Context, handle func([]cluster.MatchKey)) {
+	for wait.Sleep(ctx, requestInterval) == nil {
+		select {
+		case <-q.ready:
+		case <-ctx.Done():
+			return
+		}
+		q.mutex.Lock()
+		matches := slices.Collect(maps.Keys(q.matches))
+		q.matches = map[cluster.MatchKey]struct{}{}
+		q.mutex.Unlock()
+		handle(matches)
+	}
 }
 
 // New returns a Repairer that is idle until Run.
 func New(config Config) *Repairer {
 	return &Repairer{
 		Config: config, limiter: rate.NewLimiter(config.BytesPerSecond, record.MaxSize),
-		requestsReady: make(chan struct{}, 1), requested: map[cluster.MatchKey]struct{}{},
+		requests: newRequestQueue(), settledRequests: newRequestQueue(),
 	}
 }
 
@@ -85,14 +118,7 @@ func (r *Repairer) Backlog() int { return int(max(r.backlog.Load(), r.copyingCou
 func (r *Repairer) CopiedFrameCount() int64 { return r.copiedFrames.Load() }
 
 // Request repairs match without waiting for the sweep to reach it. It never blocks.
-func (r *Repairer) Request(match cluster.MatchKey) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if len(r.requested) < maxRequestedMatches {
-		r.requested[match] = struct{}{}
-		wait.Notify(r.requestsReady)
-	}
-}
+func (r *Repairer) Request(match cluster.MatchKey) { r.requests.addMatch(match) }
 
 // Run returns after ctx ends.
 func (r *Repairer) Run(ctx context.Context) {
@@ -113,7 +139,12 @@ func (r *Repairer) Run(ctx context.Context) {
 	}
 	var requests sync.WaitGroup
 	defer requests.Wait()
-	requests.Go(func() { r.serveRequests(ctx) })
+	requests.Go(func() {
+		r.requests.serve(ctx, func(keys []cluster.MatchKey) { r.repairRequested(ctx, keys, r.settledRequests) })
+	})
+	requests.Go(func() {
+		r.settledRequests.serve(ctx, func(keys []cluster.MatchKey) { r.repairRequested(ctx, keys, nil) })
+	})
 	for ctx.Err() == nil {
 		matchCount, err := r.sweepMatches(ctx)
 		logError("repair sweep is incomplete", err)
@@ -155,7 +186,7 @@ func (r *Repairer) finishStart(ctx context.Context) error {
 	return r.Store.FinishStart(page.LogEnds)
 }
 
-// sweepMatches reconciles every assigned match.
+// sweepMatches reconciles the matches that the catalog lists. matchCount omits those whose records the node lacked.
 func (r *Repairer) sweepMatches(ctx context.Context) (matchCount int, err error) {
 	current := r.newRound()
 	err = r.visitPages(ctx, func(page membership.MatchPage) error {
@@ -169,23 +200,21 @@ func (r *Repairer) sweepMatches(ctx context.Context) (matchCount int, err error)
 	if err == nil && current.firstError == nil {
 		r.Store.MarkRecordsComplete()
 	}
-	return matchCount, errors.Join(err, current.firstError)
+	return matchCount - current.storedRecordCount, errors.Join(err, current.firstError)
 }
 
-func (r *Repairer) serveRequests(ctx context.Context) {
-	for wait.Sleep(ctx, requestInterval) == nil {
-		select {
-		case <-r.requestsReady:
-		case <-ctx.Done():
-			return
-		}
-		r.mutex.Lock()
-		matches := slices.Collect(maps.Keys(r.requested))
-		r.requested = map[cluster.MatchKey]struct{}{}
-		r.mutex.Unlock()
-		current := r.newRound()
-		current.isRequested = true
-		current.reconcilePage(ctx, r.readMatches(matches))
+// repairRequested leaves the settled matches to settledQueue, unless that is nil.
+func (r *Repairer) repairRequested(ctx context.Context, keys []cluster.MatchKey, settledQueue *requestQueue) {
+	current := r.newRound()
+	current.isRequested = true
+	for page := range slices.Chunk(keys, nodeapi.MaxBatchSize) {
+		current.reconcilePage(ctx, slices.DeleteFunc(r.readMatches(page), func(match cluster.MatchRecord) bool {
+			isDeferred := settledQueue != nil && match.IsSettled()
+			if isDeferred {
+				settledQueue.addMatch(match.Key())
+			}
+			return isDeferred
+		}))
 	}
 }
 

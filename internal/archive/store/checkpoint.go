@@ -45,6 +45,9 @@ func (x *index) writeCheckpoint(frozen *table) error {
 			return err
 		}
 	}
+	if err := writeInventory(batch, frozen); err != nil {
+		return err
+	}
 	var storedChange int64
 	for id, deleted := range deletedBytes {
 		var old segmentUsage
@@ -60,7 +63,7 @@ func (x *index) writeCheckpoint(frozen *table) error {
 	}
 	frozen.isIndexed.Store(true)
 	err := x.commitBatch(batch, storedChange)
-	if frozen.hasTombstone {
+	if len(frozen.tombstones) > 0 {
 		x.isReclaimed.Store(false)
 	}
 	return err
@@ -85,13 +88,17 @@ func (x *index) writeIdentity(current identity) error {
 	return x.commitJSON([]byte{prefixIdentity}, current)
 }
 
-// commitJSON uses a counted batch, so that loadCheckpoint detects its loss.
 func (x *index) commitJSON(key []byte, value any) error {
+	return x.commitChanges(func(batch *pebble.Batch) error { return writeJSON(batch, key, value, nil) })
+}
+
+// commitChanges uses a counted batch, so that loadCheckpoint detects its loss.
+func (x *index) commitChanges(addChanges func(*pebble.Batch) error) error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	batch := x.database.NewBatch()
 	defer batch.Close()
-	if err := writeJSON(batch, key, value, nil); err != nil {
+	if err := addChanges(batch); err != nil {
 		return err
 	}
 	return x.commitBatch(batch, 0)

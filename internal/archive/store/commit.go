@@ -311,6 +311,7 @@ func (c *committer) startCheckpoint() {
 	if len(s.active.matches)+len(s.active.segmentSizes) == 0 || s.index.health.Err() != nil {
 		return
 	}
+	s.refreshInventory()
 	frozen := s.active
 	s.frozen, s.active = frozen, newTable()
 	c.checkpointer.Go(func() {

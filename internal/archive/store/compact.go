@@ -84,7 +84,7 @@ func (s *Store) listSegmentPage(firstID uint32, limit int) (segments []indexedSe
 // countDeletions makes the index reflect all durable tombstones.
 func (s *Store) countDeletions(ctx context.Context) error {
 	s.mutex.RLock()
-	hasTombstone := s.active.hasTombstone || s.frozen.hasTombstone && !s.frozen.isIndexed.Load()
+	hasTombstone := len(s.active.tombstones) > 0 || len(s.frozen.tombstones) > 0 && !s.frozen.isIndexed.Load()
 	s.mutex.RUnlock()
 	if hasTombstone {
 		return s.awaitCheckpoint(ctx)

@@ -113,14 +113,12 @@ func (s *Store) MarkRecordsComplete() { s.hasAllRecords.Store(true) }
 // mayLackFrames reports whether a match may need a frame that was never indexed, and so can be in any
 // damaged segment. It requires maintenanceMutex.
 func (s *Store) mayLackFrames() bool {
-	checkMatch := func(match cluster.MatchKey) error {
+	isIncomplete := func(match cluster.MatchKey) bool {
 		summary, err := s.GetSummary(match)
-		if err == nil && s.isIncomplete(&summary) {
-			s.incompleteMatch, err = match, ErrNotHeld
-		}
-		return err
+		s.incompleteMatch = match
+		return err != nil || s.isIncomplete(&summary)
 	}
-	return !s.hasAllRecords.Load() || checkMatch(s.incompleteMatch) != nil || s.visitMatches(checkMatch) != nil
+	return !s.hasAllRecords.Load() || isIncomplete(s.incompleteMatch) || slices.ContainsFunc(s.listPendingMatches(), isIncomplete)
 }
 
 // isIncomplete reports whether held lacks a decided frame, or has an open ledger whose votes the disk may have lost.

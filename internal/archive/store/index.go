@@ -24,7 +24,9 @@ import (
 const (
 	prefixBatch      = 'b' // number u64 -> nothing
 	prefixCheckpoint = 'c' // -> checkpoint
+	prefixTombstone  = 'd' // match -> nothing
 	prefixFrames     = 'f' // match, epoch u32, block u32, segment u32, offset u32 -> (sequence, offset u32, optional size u8, size u24)...
+	prefixShardSum   = 'g' // shard u16 -> shardSum
 	prefixChecksums  = 'h' // match, epoch u32, block u32 -> (sequence, content checksum u32)...
 	prefixIdentity   = 'i' // -> identity
 	prefixKeyframe   = 'k' // match, epoch u32, timestamp u64 -> sequence u32, indexed_at i64 (optional)
@@ -32,6 +34,9 @@ const (
 	prefixSamples    = 'p' // match, epoch u32, block u32 -> record.SampleList
 	prefixSegment    = 's' // segment u32 -> segmentUsage
 	prefixTrust      = 't' // match -> legacyTrust
+	prefixPending    = 'u' // as prefixCopy, for the pending ones
+	prefixCopy       = 'v' // shard u16, match without its zero byte -> fingerprint u64, frame bytes u64, pending u8
+	prefixInventory  = 'w' // -> inventoryProgress
 )
 
 const (
@@ -260,6 +265,23 @@ func (x *index) visitKeys(lower, upper []byte, visit func(key, value []byte) err
 		err = visit(iterator.Key(), iterator.Value())
 	}
 	return errors.Join(err, iterator.Close())
+}
+
+// appendMatchKeys returns the first limit of keys and of the matches that the index names from lower until before upper, in order.
+func (x *index) appendMatchKeys(keys []cluster.MatchKey, lower, upper []byte, limit int) ([]cluster.MatchKey, error) {
+	iterator, err := x.database.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return nil, err
+	}
+	iterator.First()
+	for count := 0; count < limit && iterator.Valid(); iterator.Next() {
+		if key := iterator.Key(); string(iterator.Value()) != "{}" { // a refused record leaves an empty summary
+			keys, count = append(keys, cluster.MatchKey(key[1:len(key)-1])), count+1
+		}
+	}
+	slices.Sort(keys)
+	keys = slices.Compact(keys)
+	return keys[:min(len(keys), limit)], iterator.Close()
 }
 
 // visitLocations decodes a range of keys with prefixFrames.

@@ -36,6 +36,9 @@ func (s *Store) recoverState() (err error) {
 	if err != nil {
 		return err
 	}
+	if err := s.loadInventory(); err != nil {
+		return err
+	}
 	ids, err := s.segments.listIDs()
 	if err != nil {
 		return err

@@ -79,7 +79,7 @@ type Options struct {
 	// OnCommit is called with the latency of the oldest record of each commit.
 	OnCommit func(latency time.Duration)
 
-	fileCheckCount int // tests lower it
+	fileCheckCount, inventoryBatchSize int // tests lower them
 }
 
 // Store is safe for concurrent use, except that nothing may be called during or
@@ -103,6 +103,7 @@ type Store struct {
 	// active indexes the records after the latest checkpoint. frozen is that
 	// checkpoint's table, which may not have reached the index yet.
 	active, frozen *table
+	inventory      inventory
 	// logEnd follows the last durable record.
 	logEnd position
 	// unsyncedLedgers holds those that the disk could not store.
@@ -129,7 +130,7 @@ type Store struct {
 	maintenanceMutex sync.Mutex
 	// damaged holds the blocks of each segment that waits for copies of its unreadable frames.
 	damaged map[uint32]blockSet // guarded by maintenanceMutex
-	// incompleteMatch is the last that mayLackFrames has found, which saves it the next search.
+	// incompleteMatch is the last that mayLackFrames has checked, which saves it the next search.
 	incompleteMatch cluster.MatchKey // guarded by maintenanceMutex
 	// suspects holds the segments that are absent or truncated, or that a start could not sync or read.
 	suspects         sync.Map // uint32 -> struct{}
@@ -157,6 +158,7 @@ func Open(options Options) (*Store, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
 	options.fileCheckCount = cmp.Or(options.fileCheckCount, defaultFileCheckCount)
+	options.inventoryBatchSize = cmp.Or(options.inventoryBatchSize, defaultInventoryBatchSize)
 	s, err := openOnce(options)
 	if isIndexCorrupt(err) {
 		options.Logger.Error("cannot use the archive index", "error", err)

@@ -1,13 +1,11 @@
 package store
 
 import (
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/protocol"
@@ -43,35 +41,50 @@ type matchState struct {
 	checksums map[sampleBlock][]byte
 	// replacedFrames may have obsolete keyframes in the index.
 	replacedFrames []protocol.FrameID
+	// copyState is what the inventory counts. wasPending is its IsPending before this table.
+	copyState              nodeapi.CopyState
+	isOutdated, wasPending bool
 }
 
 // table is the in-memory index of the records between two checkpoints.
 type table struct {
-	matches map[cluster.MatchKey]*matchState
+	matches       map[cluster.MatchKey]*matchState
+	statesByShard map[int][]*matchState
+	// shardSums holds the latest sum of each of those shards.
+	shardSums  map[int]shardSum
+	tombstones []cluster.MatchKey
 	// segmentSizes holds the sizes of the segments written to.
 	segmentSizes map[uint32]int64
 	end          position
 	recordCount  int
 	frameBytes   int64
-	hasTombstone bool
 	isIndexed    atomic.Bool
 }
 
 func newTable() *table {
-	return &table{matches: map[cluster.MatchKey]*matchState{}, segmentSizes: map[uint32]int64{}}
+	return &table{
+		matches: map[cluster.MatchKey]*matchState{}, statesByShard: map[int][]*matchState{},
+		shardSums: map[int]shardSum{}, segmentSizes: map[uint32]int64{},
+	}
 }
 
-// loadMatch returns the match's state in the active table. It requires the write lock.
-func (s *Store) loadMatch(match cluster.MatchKey) (*matchState, error) {
-	if state := s.active.matches[match]; state != nil {
-		return state, nil
+// loadMatch returns the match's state in the active table, which the caller may change until it releases the write lock.
+func (s *Store) loadMatch(match cluster.MatchKey) (state *matchState, err error) {
+	if state = s.active.matches[match]; state == nil {
+		state = &matchState{copyState: nodeapi.CopyState{Match: match}}
+		if state.summary, err = s.readSummary(match); err == nil && !state.summary.IsEmpty() {
+			state.copyState, err = s.readCopyState(match)
+		}
+		if err != nil {
+			return nil, err
+		}
+		shard := match.GetShard()
+		s.active.matches[match], s.active.statesByShard[shard] = state, append(s.active.statesByShard[shard], state)
+		state.wasPending = state.copyState.IsPending
 	}
-	summary, err := s.readSummary(match)
-	if err != nil {
-		return nil, err
+	if !state.isOutdated {
+		state.isOutdated, s.inventory.outdated = true, append(s.inventory.outdated, state)
 	}
-	state := &matchState{summary: summary}
-	s.active.matches[match] = state
 	return state, nil
 }
 
@@ -113,7 +126,9 @@ func (s *Store) indexRecord(durable *record.Record, start position, writtenAt ti
 	active.segmentSizes[segment], active.end = offset+size, position{segment, offset + size}
 	s.logEnd = active.end
 	active.recordCount++
-	active.hasTombstone = active.hasTombstone || durable.Type == record.TypeTombstone
+	if durable.Type == record.TypeTombstone {
+		active.tombstones = append(active.tombstones, durable.Match)
+	}
 	return nil
 }
 
@@ -153,22 +168,9 @@ func (s *Store) ListMatches(prefix string, after cluster.MatchKey, limit int) ([
 		}
 	}
 	s.mutex.RUnlock()
-	iterator, err := s.index.database.NewIter(&pebble.IterOptions{
-		LowerBound: newMatchKey(prefixSummary, cluster.MatchKey(prefix)),
-		UpperBound: newMatchKey(prefixSummary, cluster.MatchKey(prefix+"\xff")),
-	})
-	if err != nil {
-		return nil, err
-	}
-	iterator.SeekGE(newMatchEndKey(prefixSummary, after))
-	for count := 0; count < limit && iterator.Valid(); iterator.Next() {
-		if key := iterator.Key(); string(iterator.Value()) != "{}" { // a refused record leaves an empty summary
-			keys, count = append(keys, cluster.MatchKey(key[1:len(key)-1])), count+1
-		}
-	}
-	slices.Sort(keys)
-	keys = slices.Compact(keys)
-	return keys[:min(len(keys), limit)], iterator.Close()
+	lower := max(string(newMatchKey(prefixSummary, cluster.MatchKey(prefix))), string(newMatchEndKey(prefixSummary, after)))
+	upper := newMatchKey(prefixSummary, cluster.MatchKey(prefix+"\xff"))
+	return s.index.appendMatchKeys(keys, []byte(min(lower, string(upper))), upper, limit)
 }
 
 // visitMatches calls visit with each match that has a record.

@@ -90,8 +90,8 @@ func (a *Agent) FindDepartedRelays(ctx context.Context, match string, relays []s
 	return reply.Relays, err
 }
 
-// ListArchiveMatches returns one linearizable page of the matches assigned to
-// archiveID, tombstones included, in ID order. Next is the value of after for
+// ListArchiveMatches returns one linearizable page of the matches assigned to archiveID, deleted ones included. It omits
+// the settled ones of which that node has a complete copy, for which the coordinator calls the node. Next is the value of after for
 // the following page, or empty on the last. Any page may be empty.
 func (a *Agent) ListArchiveMatches(ctx context.Context, archiveID, after string) (page MatchPage, err error) {
 	return a.fetchMatchPage(ctx, url.Values{"archive": {archiveID}, "after": {after}})

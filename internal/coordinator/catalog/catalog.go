@@ -26,9 +26,9 @@ const (
 	pollInterval = 200 * time.Millisecond
 	// pauseFactor limits the share of time that reconciliations take while one node keeps failing.
 	pauseFactor = 2
-	// Without a reason for a reconciliation, the pause after one is minPause plus pausePerMatch for each match.
-	minPause      = 2 * time.Second
-	pausePerMatch = 10 * time.Millisecond
+	// Without a reason for a reconciliation, the pause after one is minPause plus pausePerCopy for each copy that it has read.
+	minPause     = 2 * time.Second
+	pausePerCopy = 3 * time.Millisecond
 	// writeConcurrency lets raft batch writes without crowding out grants.
 	writeConcurrency = 32
 )
@@ -115,8 +115,10 @@ func (c *Catalog) Run(ctx context.Context) {
 		startedAt, storeError := time.Now(), c.Store.CheckWritable()
 		isDue := len(c.ListPendingNodes()) > 0 || startedAt.After(dueAt) || errors.Is(storeError, store.ErrFull)
 		if isDue && !errors.Is(storeError, store.ErrNoQuorum) {
-			matchCount, err := c.runReconciliation(ctx)
-			if dueAt = time.Now().Add(minPause + time.Duration(matchCount)*pausePerMatch); err != nil && ctx.Err() == nil {
+			readCount, err := c.runReconciliation(ctx)
+			if dueAt = time.Now().Add(minPause + time.Duration(readCount)*pausePerCopy); errors.Is(err, store.ErrIndexLoading) {
+				startedAt = time.Now() // it has only waited
+			} else if err != nil && ctx.Err() == nil {
 				logLimiter.Do(func() { c.Logger.Warn("cannot compare all match records with the archive nodes", "error", err) })
 			}
 		}

@@ -11,14 +11,10 @@ import (
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator/matchindex"
 	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/protocol"
 )
-
-type deletedRecord struct {
-	key      cluster.MatchKey
-	revision int64
-}
 
 // DeleteMatch returns nil once the deletion would survive the loss of etcd and of one archive node, or
 // store.ErrConflict if match is not current. It works while etcd is full.
@@ -96,8 +92,8 @@ func (c *Catalog) storeTombstone(ctx context.Context, match store.Match) error {
 }
 
 // forgetDeletedMatches removes all but the latest DeletedRecordLimit of records, or all from a full etcd.
-func (c *Catalog) forgetDeletedMatches(ctx context.Context, records []deletedRecord) (err error) {
-	slices.SortFunc(records, func(first, second deletedRecord) int { return cmp.Compare(first.revision, second.revision) })
+func (c *Catalog) forgetDeletedMatches(ctx context.Context, records []*matchindex.Entry) (err error) {
+	slices.SortFunc(records, func(first, second *matchindex.Entry) int { return cmp.Compare(first.Revision, second.Revision) })
 	if !errors.Is(c.Store.CheckWritable(), store.ErrFull) {
 		records = records[:max(0, len(records)-c.DeletedRecordLimit)]
 	}
@@ -105,7 +101,7 @@ func (c *Catalog) forgetDeletedMatches(ctx context.Context, records []deletedRec
 	for page := range slices.Chunk(records, nodeapi.MaxBatchSize) {
 		keys := make([]cluster.MatchKey, len(page))
 		for index := range page {
-			keys[index] = page[index].key
+			keys[index] = page[index].Key
 		}
 		if err := c.forgetPage(ctx, keys, failedNodes); err != nil {
 			return err

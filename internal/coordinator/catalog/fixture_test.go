@@ -17,10 +17,13 @@ import (
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/internal/testing/inventorytest"
 	"tuvalo.example/spectator/internal/testing/storetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
+
+const scanPageSize = 5000
 
 var (
 	holderIDs = []string{"a0", "a1", "a2"}
@@ -37,6 +40,7 @@ type fixture struct {
 	summaries  map[string]map[cluster.MatchKey]record.Summary // by node
 	sortedKeys map[string][]cluster.MatchKey                  // by node, at the first page of its inventory
 	downIDs    []string
+	readCount  int // of the copies that ListReplicas has returned
 }
 
 func newFixture(t testing.TB, quotaBytes int64) *fixture {
@@ -117,8 +121,23 @@ func (f *fixture) ListInventory(_ context.Context, node string, query nodeapi.In
 	return page, err
 }
 
+func (f *fixture) CompareCopies(_ context.Context, node string, query nodeapi.ComparisonQuery) (page nodeapi.ComparisonPage, err error) {
+	err = f.withNode(node, func(held map[cluster.MatchKey]record.Summary) {
+		page = testenv.Must(inventorytest.CompareCopies(node, held, query))(f.t)
+	})
+	return page, err
+}
+
+func (f *fixture) ListTombstones(_ context.Context, node string, after cluster.MatchKey) (keys []cluster.MatchKey, err error) {
+	err = f.withNode(node, func(held map[cluster.MatchKey]record.Summary) {
+		keys = slices.DeleteFunc(slices.Sorted(maps.Keys(held)), func(key cluster.MatchKey) bool { return key <= after || !held[key].Deleted })
+	})
+	return keys[:min(len(keys), nodeapi.MaxBatchSize)], err
+}
+
 func (f *fixture) ListReplicas(_ context.Context, node string, keys []cluster.MatchKey) (replicas []nodeapi.Replica, err error) {
 	err = f.withNode(node, func(held map[cluster.MatchKey]record.Summary) {
+		f.readCount += len(keys)
 		for _, key := range keys {
 			replicas = append(replicas, nodeapi.Replica{Node: node, Summary: new(held[key]).Clone()})
 		}

@@ -11,10 +11,14 @@ import (
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/coordinator/replication"
+	"tuvalo.example/spectator/internal/coordinator/survey"
 )
 
 // NodeClient calls one archive node. keys and records have at most nodeapi.MaxBatchSize elements.
 type NodeClient interface {
+	survey.Client
+	// ListTombstones is nodeapi.Client.ListTombstones.
+	ListTombstones(ctx context.Context, node string, after cluster.MatchKey) ([]cluster.MatchKey, error)
 	ListInventory(ctx context.Context, node string, query nodeapi.InventoryQuery) (nodeapi.InventoryPage, error)
 	// ListReplicas returns one replica for each key.
 	ListReplicas(ctx context.Context, node string, keys []cluster.MatchKey) ([]nodeapi.Replica, error)

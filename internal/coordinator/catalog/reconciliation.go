@@ -8,35 +8,45 @@ import (
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator/matchindex"
+	"tuvalo.example/spectator/internal/coordinator/survey"
 	"tuvalo.example/spectator/protocol"
 )
 
-const scanPageSize = 5000
+var errNodesChanged = errors.New("the live archive nodes have changed")
 
-// reconciliation finds the matches on which etcd and the archive nodes disagree.
+// reconciliation finds the matches on which etcd and the archive nodes disagree. It reads only the copies that a survey leaves in doubt.
 type reconciliation struct {
 	*Catalog
-	copyCounts  map[cluster.MatchKey]int
+	*survey.Survey
 	differences map[cluster.MatchKey]bool
-	deleted     []deletedRecord
-	// hasPendingNodes says that a node may hold the tombstone of a broadcast, which no inventory lists, of any schedule.
+	// hasPendingNodes says that a node may hold the tombstone of a broadcast, which no survey lists, of any schedule.
 	hasPendingNodes bool
+	// readCount is the number of copies that were requested.
+	readCount int
 }
 
-// runReconciliation imports what it can although some nodes fail.
-func (c *Catalog) runReconciliation(ctx context.Context) (matchCount int, err error) {
+// runReconciliation imports what it can although some nodes fail. readCount measures its cost.
+func (c *Catalog) runReconciliation(ctx context.Context) (readCount int, err error) {
 	c.passMutex.Lock()
 	defer c.passMutex.Unlock()
-	r := reconciliation{Catalog: c, copyCounts: map[cluster.MatchKey]int{}, differences: map[cluster.MatchKey]bool{}}
-	r.hasPendingNodes = len(c.ListPendingNodes()) > 0
-	var nodeErrors error
-	nodes := slices.DeleteFunc(c.listComparisons(), func(target comparison) bool {
-		err := c.visitInventory(ctx, target.node, "", func(entries []nodeapi.InventoryEntry) error { return r.compareEntries(ctx, entries) })
-		nodeErrors = errors.Join(nodeErrors, err)
-		return err != nil
+	hasPendingNodes, live := len(c.ListPendingNodes()) > 0, c.listComparisons() // before the index, which may be of a later load
+	snapshot, err := c.Store.ReadIndex(ctx)
+	if err != nil {
+		return 0, err
+	}
+	r := reconciliation{Catalog: c, Survey: survey.New(snapshot), differences: map[cluster.MatchKey]bool{}, hasPendingNodes: hasPendingNodes}
+	batch := importBatch{Catalog: c, nodes: slices.Clone(live), nodeTimeout: nodeapi.ResponseTimeout}
+	nodeErrors := r.AddNodes(ctx, c.Nodes, batch.listAnsweredNodes())
+	batch.nodes = slices.DeleteFunc(batch.nodes, func(target comparison) bool {
+		if err := r.compareNode(ctx, target.node); err != nil {
+			nodeErrors = errors.Join(nodeErrors, err)
+			delete(r.Results, target.node)
+		}
+		return r.Results[target.node] == nil
 	})
-	if err = r.scanRecords(ctx); err == nil {
-		batch := importBatch{Catalog: c, nodes: nodes, nodeTimeout: nodeapi.ResponseTimeout}
+	nodes := slices.Clone(batch.nodes)
+	if err = errors.Join(r.checkUnsettled(ctx), r.checkSettled(ctx, live)); err == nil {
 		err = batch.importKeys(ctx, slices.Collect(maps.Keys(r.differences)))
 		err = errors.Join(err, batch.nodeError)
 	}
@@ -47,7 +57,33 @@ func (c *Catalog) runReconciliation(ctx context.Context) (matchCount int, err er
 		}
 		c.mutex.Unlock()
 	}
-	return len(r.copyCounts), errors.Join(err, nodeErrors, c.forgetDeletedMatches(ctx, r.deleted))
+	return r.readCount, errors.Join(err, nodeErrors, c.forgetDeletedMatches(ctx, snapshot.ListDeleted()))
+}
+
+// compareNode reads the pending copies of node, unless it has not answered the survey.
+func (r *reconciliation) compareNode(ctx context.Context, node string) error {
+	result := r.Results[node]
+	if result == nil {
+		return nil
+	}
+	for keys := range slices.Chunk(slices.Collect(maps.Keys(result.Pending)), nodeapi.MaxBatchSize) {
+		replicas, err := r.Nodes.ListReplicas(ctx, node, keys)
+		if r.readCount += len(keys); err != nil {
+			return err
+		}
+		var entries []nodeapi.InventoryEntry
+		for index, replica := range replicas {
+			if replica.Summary.Deleted {
+				r.differences[keys[index]] = true
+			} else if !replica.Summary.IsEmpty() {
+				entries = append(entries, nodeapi.InventoryEntry{Match: keys[index], Replica: replica})
+			}
+		}
+		if err := r.compareEntries(ctx, entries); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *reconciliation) compareEntries(ctx context.Context, entries []nodeapi.InventoryEntry) error {
@@ -56,7 +92,6 @@ func (r *reconciliation) compareEntries(ctx context.Context, entries []nodeapi.I
 		return err
 	}
 	for index, entry := range entries {
-		r.copyCounts[entry.Match]++
 		match := matches[index]
 		stored, held, isSchedule := match, entry.Summary.Record, entry.Match.IsScheduleKey()
 		switch {
@@ -72,23 +107,76 @@ func (r *reconciliation) compareEntries(ctx context.Context, entries []nodeapi.I
 	return nil
 }
 
-// scanRecords finds the records whose copies a deletion may have replaced with tombstones, and the unconfirmed ones.
-func (r *reconciliation) scanRecords(ctx context.Context) error {
-	for after := ""; ; {
-		matches, next, err := r.Store.ScanMatches(ctx, after, scanPageSize)
+// countCopies returns the number of nodes that have a copy of key, given the holders of a settled record.
+func (r *reconciliation) countCopies(key cluster.MatchKey, holders []string) (count int) {
+	for node, result := range r.Results {
+		if isHeld, isPending := result.Pending[key]; isHeld || !isPending && slices.Contains(holders, node) {
+			count++
+		}
+	}
+	return count
+}
+
+// checkUnsettled finds the records whose copies a deletion may have replaced with tombstones, and the unconfirmed ones.
+func (r *reconciliation) checkUnsettled(ctx context.Context) error {
+	for page := range slices.Chunk(slices.Collect(r.ListUnsettled(0, cluster.ShardCount)), nodeapi.MaxBatchSize) {
+		matches, err := r.Store.GetMatches(ctx, matchindex.ListIDs(page)...)
+		if err != nil {
+			return err
+		}
 		for _, match := range matches {
-			if match.State == protocol.MatchDeleted {
-				r.deleted = append(r.deleted, deletedRecord{match.Key(), match.Revision})
-			} else if key := match.Key().FormatScheduleKey(); match.State == protocol.MatchScheduled && match.Incarnation != "" {
-				if r.hasPendingNodes || r.copyCounts[key] < len(r.listScheduleNodes(key)) {
-					r.differences[key] = true
+			switch scheduleKey := match.Key().FormatScheduleKey(); {
+			case match.State == protocol.MatchDeleted:
+			case match.State == protocol.MatchScheduled && match.Incarnation != "":
+				if r.hasPendingNodes || r.countCopies(scheduleKey, nil) < len(r.listScheduleNodes(scheduleKey)) {
+					r.differences[scheduleKey] = true
 				}
-			} else if len(match.Archives) > 0 && r.copyCounts[match.Key()] < nodeapi.Quorum || !match.IsConfirmed() {
+			case len(match.Archives) > 0 && r.countCopies(match.Key(), nil) < nodeapi.Quorum || !match.IsConfirmed():
 				r.differences[match.Key()] = true
 			}
 		}
-		if after = next; err != nil || after == "" {
-			return err
+	}
+	return nil
+}
+
+// checkSettled looks on the other nodes for tombstones of the settled records that have fewer than two copies. It
+// also finds those whose retired copies may be needed again. It gives up once more nodes than live can answer.
+func (r *reconciliation) checkSettled(ctx context.Context, live []comparison) error {
+	entries := r.ListPendingSettled()
+	r.VisitSettled(0, func(nodes *matchindex.NodeSet) bool {
+		answerCount := r.CountAnswers(nodes.Holders)
+		return answerCount < nodeapi.Quorum && answerCount < len(r.Results)
+	}, func(entry *matchindex.Entry) bool {
+		entries[entry] = true
+		return true
+	})
+	keysByNode := map[string][]cluster.MatchKey{}
+	for entry := range entries {
+		if r.CountAnswers(entry.Nodes.Retired) > 0 && r.CountCompleteCopies(entry) == 0 {
+			r.differences[entry.Key] = true
+		} else if r.countCopies(entry.Key, entry.Nodes.Holders) < nodeapi.Quorum {
+			for node := range r.Results {
+				if !entry.Nodes.IsStoring(node) {
+					keysByNode[node] = append(keysByNode[node], entry.Key)
+				}
+			}
 		}
 	}
+	for node, allKeys := range keysByNode {
+		for keys := range slices.Chunk(allKeys, nodeapi.MaxBatchSize) {
+			if len(r.listComparisons()) > len(live) {
+				return errNodesChanged
+			}
+			replicas, err := r.Nodes.ListReplicas(ctx, node, keys)
+			if r.readCount += len(keys); err != nil {
+				return err
+			}
+			for index, replica := range replicas {
+				if replica.Summary.Deleted {
+					r.differences[keys[index]] = true
+				}
+			}
+		}
+	}
+	return nil
 }

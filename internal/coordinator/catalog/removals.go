@@ -9,6 +9,7 @@ import (
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
+	"tuvalo.example/spectator/internal/coordinator/matchindex"
 	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/protocol"
 )
@@ -142,17 +143,22 @@ func (c *Catalog) listAllHolders(ctx context.Context) (map[string]bool, error) {
 	if err := c.ImportMatches(ctx); err != nil {
 		return nil, err
 	}
-	for after := ""; ; {
-		matches, next, err := c.Store.ScanMatches(ctx, after, scanPageSize)
-		for _, match := range matches {
-			for _, node := range match.ListHolders() {
-				holders[node] = holders[node] || match.State != protocol.MatchDeleted
-			}
-		}
-		if after = next; err != nil || after == "" {
-			return holders, err
+	snapshot, err := c.Store.ReadIndex(ctx)
+	if err != nil {
+		return nil, err
+	}
+	addHolders := func(nodes *matchindex.NodeSet) {
+		for _, node := range nodes.Holders {
+			holders[node] = true
 		}
 	}
+	for nodes := range snapshot.CountSettled() {
+		addHolders(nodes)
+	}
+	for entry := range snapshot.ListUnsettled(0, cluster.ShardCount) {
+		addHolders(entry.Nodes)
+	}
+	return holders, nil
 }
 
 // RestoreRemovals applies the removals of a backup, which may name their disks.

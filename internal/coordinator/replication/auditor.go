@@ -4,7 +4,6 @@
 package replication
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,9 +30,9 @@ const (
 	// pollInterval is also how long the nodes must be unchanged before an audit. That lets origins
 	// disconnect from a removed node, and lets grants that had chosen it commit.
 	pollInterval = membership.HeartbeatInterval
-	// pausePerMatch limits a coordinator to 1,000 matches per second on average.
+	// pausePerMatch limits a coordinator to reading 1,000 matches per second on average. pausePerCopy is for the survey.
 	pausePerMatch = time.Millisecond
-	scanPageSize  = 5000
+	pausePerCopy  = 5 * time.Microsecond
 	// writeConcurrency lets raft batch writes without crowding out grants.
 	writeConcurrency = 32
 	// maxNamedMatches bounds the match IDs in a status or an error.
@@ -73,7 +72,7 @@ type Auditor struct {
 	closingMutex sync.Mutex
 }
 
-// audit is one scan of all matches. It is immutable once it is Auditor.latest.
+// audit is one count of all matches. It is immutable once it is Auditor.latest.
 type audit struct {
 	planner
 	nodeStates string
@@ -116,36 +115,10 @@ func (a *Auditor) Run(ctx context.Context) {
 		if current := a.formatNodeStates(); current != nodeStates {
 			nodeStates, dueAt = current, 0
 		} else if clock.Now() >= dueAt && a.Store.HasQuorum() {
-			matchCount, err := a.auditMatches(ctx, nodeStates)
-			if dueAt = clock.Now() + time.Duration(matchCount)*pausePerMatch; err != nil && ctx.Err() == nil {
+			pause, err := a.auditMatches(ctx, nodeStates)
+			if dueAt = clock.Now() + pause; err != nil && ctx.Err() == nil && !errors.Is(err, store.ErrIndexLoading) {
 				logLimiter.Do(func() { a.Logger.Warn("the audit of the archive is incomplete", "error", err) })
 			}
-		}
-	}
-}
-
-// visitMatches calls visit with each selected match that has archive nodes and is not deleted.
-// It asks no node of failedNodes, and adds those that fail. The copies of the nodes in removed do not count.
-func (a *Auditor) visitMatches(
-	ctx context.Context, removed, failedNodes map[string]bool, isSelected func(*store.Match) bool, visit func(store.Match, *matchCopies),
-) error {
-	for after := ""; ; {
-		matches, next, err := a.Store.ScanMatches(ctx, after, scanPageSize)
-		matches = slices.DeleteFunc(matches, func(match store.Match) bool {
-			return match.State == protocol.MatchDeleted || len(match.Archives) == 0 || !match.IsConfirmed() || !isSelected(&match)
-		})
-		records, page := listRecords(matches), make([]*matchCopies, len(matches))
-		for index, replicas := range a.queryReplicas(ctx, records, failedNodes) {
-			page[index] = newMatchCopies(&records[index], replicas, removed)
-		}
-		a.waitForCopies(ctx, page, failedNodes)
-		for index, copies := range page {
-			if !copies.union.Deleted {
-				visit(matches[index], copies)
-			}
-		}
-		if after = next; err != nil || after == "" {
-			return cmp.Or(err, ctx.Err())
 		}
 	}
 }
@@ -174,24 +147,42 @@ func (a *Auditor) newAudit(nodeStates string) *audit {
 	return current
 }
 
-func (a *Auditor) auditMatches(ctx context.Context, nodeStates string) (matchCount int, err error) {
-	current := a.newAudit(nodeStates)
+// auditMatches returns the pause that limits its share of the time.
+func (a *Auditor) auditMatches(ctx context.Context, nodeStates string) (pause time.Duration, err error) {
+	current, failedNodes := a.newAudit(nodeStates), map[string]bool{}
+	nodes, err := a.surveyNodes(ctx, current.removed, failedNodes)
+	if err != nil {
+		a.latest.Store(nil)
+		return 0, err
+	}
+	for id, progress := range current.status.Decommissions {
+		if result := nodes.Results[id]; result != nil {
+			progress.ByteCount = result.FrameBytes // countMatch corrects it for the matches that it reads
+		}
+	}
 	usages := newRetention(current.archives)
 	var writes errgroup.Group
 	writes.SetLimit(writeConcurrency)
-	failedNodes, hasLegacyMatches := map[string]bool{}, false
-	err = a.visitMatches(ctx, current.removed, failedNodes, func(*store.Match) bool { return true }, func(match store.Match, copies *matchCopies) {
-		matchCount++
+	pause, hasLegacyMatches, hasMoved := time.Duration(nodes.CountCompared())*pausePerCopy, false, false
+	err = a.visitMatches(ctx, current.selectMatches(nodes).listIDs(), current.removed, failedNodes, selectAll, func(match store.Match, copies *matchCopies) {
+		pause += pausePerMatch
 		next, planError := current.planReplicaSet(copies, "")
-		current.countMatch(copies, planError)
-		usages.addMatch(copies, match.Revision, match.EndMark)
-		hasLegacyMatches = hasLegacyMatches || needsClosingLedger(&match)
+		if current.countMatch(copies, planError); match.State == protocol.MatchLive { // its nodes may hold its end
+			usages.addMatch(copies, match.Revision, match.EndMark)
+		}
+		hasLegacyMatches, hasMoved = hasLegacyMatches || needsClosingLedger(&match), hasMoved || next.Version > match.Version
 		a.startMove(ctx, &writes, current, match, next)
 	})
+	for _, progress := range current.status.Decommissions {
+		progress.ByteCount = max(progress.ByteCount, 0)
+	}
+	if hasMoved {
+		pause = 0
+	}
 	if hasLegacyMatches && !a.IsImporting() && a.GetRank() == 0 && a.closingMutex.TryLock() {
 		go func() {
 			defer a.closingMutex.Unlock()
-			if err := a.closeLegacyMatches(ctx); err != nil && ctx.Err() == nil {
+			if err := a.closeLegacyMatches(ctx, nodes.Snapshot); err != nil && ctx.Err() == nil {
 				a.Logger.Warn("cannot decide all matches of an earlier release yet", "error", err)
 			}
 		}()
@@ -203,42 +194,21 @@ func (a *Auditor) auditMatches(ctx context.Context, nodeStates string) (matchCou
 	}
 	if err != nil {
 		a.latest.Store(nil)
-		return matchCount, errors.Join(err, writes.Wait())
+		return pause, errors.Join(err, writes.Wait())
 	}
 	current.hasUnansweredCopies = len(a.listSilentNodes(failedNodes)) > 0
 	a.latest.Store(current)
-	uptime, err := a.Store.ReadUptime(ctx)
-	if err != nil {
-		return matchCount, errors.Join(err, writes.Wait())
-	}
 	// A deletion can wait seconds for evidence, which must not delay the next audit.
-	if a.expiryMutex.TryLock() {
+	if len(usages) > 0 && a.expiryMutex.TryLock() {
 		go func() {
 			defer a.expiryMutex.Unlock()
-			a.expireMatches(ctx, usages.listExpired(time.Now(), uptime))
+			if err := a.runRetention(ctx, usages, nodes); err != nil && ctx.Err() == nil && time.Since(a.expiryWarnedAt) > time.Minute {
+				a.expiryWarnedAt = time.Now()
+				a.Logger.Warn("retention cannot delete a match yet", "error", err)
+			}
 		}()
 	}
-	return matchCount, writes.Wait()
-}
-
-func (a *Auditor) expireMatches(ctx context.Context, expired map[Expiry]string) {
-	var writes errgroup.Group
-	writes.SetLimit(writeConcurrency)
-	for expiry, node := range expired {
-		writes.Go(func() error {
-			err := a.ExpireMatch(ctx, expiry)
-			if errors.Is(err, store.ErrConflict) {
-				return nil // the next audit decides again
-			} else if err == nil {
-				a.Logger.Info("match deleted by retention", "match", expiry.Key, "archive", node)
-			}
-			return err
-		})
-	}
-	if err := writes.Wait(); err != nil && ctx.Err() == nil && time.Since(a.expiryWarnedAt) > time.Minute {
-		a.expiryWarnedAt = time.Now()
-		a.Logger.Warn("retention cannot delete a match yet", "error", err)
-	}
+	return pause, writes.Wait()
 }
 
 func (a *audit) countMatch(m *matchCopies, planError error) {
@@ -253,7 +223,9 @@ func (a *audit) countMatch(m *matchCopies, planError error) {
 	for _, node := range m.ListHolders() {
 		if progress := a.status.Decommissions[node]; progress != nil {
 			progress.MatchCount++
-			progress.ByteCount += m.countUncopiedBytes(node)
+			if progress.ByteCount += m.countUncopiedBytes(node); slices.Contains(m.Archives, node) {
+				progress.ByteCount -= m.getReplica(node).Summary.FrameBytes
+			}
 			if planError != nil && progress.Error == "" {
 				progress.Error = fmt.Sprintf("match %s: %v", m.Match, planError)
 			}

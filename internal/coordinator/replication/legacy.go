@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"tuvalo.example/spectator/internal/coordinator/matchindex"
 	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/protocol"
 )
@@ -25,11 +26,11 @@ func needsClosingLedger(match *store.Match) bool {
 
 // closeLegacyMatches hands the matches with needsClosingLedger to the Driver, if their nodes can decide them now.
 // Until then readers derive the same contents from the old records, so the next audit may as well continue it.
-func (a *Auditor) closeLegacyMatches(ctx context.Context) error {
+func (a *Auditor) closeLegacyMatches(ctx context.Context, snapshot *matchindex.Snapshot) error {
 	var writes errgroup.Group
 	writes.SetLimit(writeConcurrency)
 	limiter := rate.NewLimiter(closingRate, writeConcurrency)
-	err := a.visitMatches(ctx, a.listRemovedNodes(), map[string]bool{}, needsClosingLedger, func(match store.Match, copies *matchCopies) {
+	err := a.visitMatches(ctx, selectUnsettled(snapshot).listIDs(), a.listRemovedNodes(), map[string]bool{}, needsClosingLedger, func(match store.Match, copies *matchCopies) {
 		if copies.doubt != nil || copies.isOutdated || limiter.Wait(ctx) != nil ||
 			len(a.Store.ListMatches(protocol.MatchEnded)) >= maxClosingBacklog {
 			return

@@ -15,7 +15,7 @@ import (
 )
 
 // MoveLiveMatches gives live matches their first or other archive nodes until ctx ends. It is apart from Run,
-// because an audit of a large archive takes minutes.
+// because an audit can take minutes after the loss of a disk.
 func (a *Auditor) MoveLiveMatches(ctx context.Context) {
 	logLimiter := rate.Sometimes{Interval: time.Minute}
 	for wait.Sleep(ctx, pollInterval) == nil {

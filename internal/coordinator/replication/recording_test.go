@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"encoding/json"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -13,6 +14,7 @@ import (
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/netio/httpapi"
+	"tuvalo.example/spectator/internal/testing/inventorytest"
 	"tuvalo.example/spectator/internal/testing/storetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
@@ -40,7 +42,13 @@ func newAuditorOfEndedMatch(t *testing.T, decided cluster.DecidedEpoch, onQuery 
 			http.Error(w, "no answer", http.StatusServiceUnavailable)
 			return
 		}
-		httpapi.WriteJSON(w, http.StatusOK, []nodeapi.Replica{replica})
+		var query nodeapi.ComparisonQuery
+		if request.URL.Path != nodeapi.ComparisonPath {
+			httpapi.WriteJSON(w, http.StatusOK, []nodeapi.Replica{replica})
+		} else if json.NewDecoder(request.Body).Decode(&query) == nil {
+			page, _ := inventorytest.CompareCopies(replica.Node, map[cluster.MatchKey]record.Summary{match.Key(): replica.Summary}, query)
+			httpapi.WriteJSON(w, http.StatusOK, page)
+		}
 	}))
 	t.Cleanup(nodes.Close)
 	view := cluster.View{Nodes: map[string]cluster.Node{}}

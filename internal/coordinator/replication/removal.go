@@ -8,7 +8,10 @@ import (
 	"strings"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator/matchindex"
 	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/internal/coordinator/survey"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -26,7 +29,11 @@ func (a *Auditor) CheckRemoval(ctx context.Context, node string, removed map[str
 	failedNodes := maps.Clone(removed)
 	absent := maps.Clone(removed)
 	absent[node] = true
-	err := a.visitMatches(ctx, absent, failedNodes, isHeld, func(_ store.Match, copies *matchCopies) {
+	nodes, err := a.surveyNodes(ctx, absent, failedNodes)
+	if err != nil {
+		return err
+	}
+	err = a.visitMatches(ctx, selectDoubtful(nodes, node).listIDs(), absent, failedNodes, isHeld, func(_ store.Match, copies *matchCopies) {
 		if copies.needsNode(node) {
 			if neededCount++; neededCount <= maxNamedMatches {
 				needed = append(needed, copies.Match)
@@ -47,6 +54,20 @@ func (a *Auditor) CheckRemoval(ctx context.Context, node string, removed map[str
 		node, neededCount, strings.Join(needed, ", "))
 }
 
+// selectDoubtful returns the matches of node that nodes, a survey of the others, does not show to have two complete copies.
+func selectDoubtful(nodes *survey.Survey, node string) entrySet {
+	selected := selectUnsettled(nodes.Snapshot)
+	for entry := range nodes.ListPendingSettled() {
+		if nodes.CountCompleteCopies(entry) < nodeapi.Quorum {
+			selected[entry] = true
+		}
+	}
+	nodes.VisitSettled(0, func(set *matchindex.NodeSet) bool {
+		return slices.Contains(set.Holders, node) && nodes.CountAnswers(set.Holders) < nodeapi.Quorum
+	}, selected.addEntry)
+	return selected
+}
+
 // copyTombstones stores the tombstones of node on other nodes. Coordinators forget deleted
 // matches, so without a tombstone a restored backup would list them again.
 func (a *Auditor) copyTombstones(ctx context.Context, node string, current *audit) error {
@@ -56,19 +77,17 @@ func (a *Auditor) copyTombstones(ctx context.Context, node string, current *audi
 			targets = append(targets, candidate.ID)
 		}
 	}
-	for query := (nodeapi.InventoryQuery{}); ; {
-		page, err := a.Nodes.ListInventory(ctx, node, query)
-		var requests []nodeapi.MergeRequest
-		for _, entry := range page.Entries {
-			if entry.Summary.Deleted {
-				requests = append(requests, nodeapi.MergeRequest{ReplicaQuery: nodeapi.ReplicaQuery{Match: entry.Match}, Markers: entry.Summary})
-			}
+	for after := cluster.MatchKey(""); ; {
+		keys, err := a.Nodes.ListTombstones(ctx, node, after)
+		requests := make([]nodeapi.MergeRequest, len(keys))
+		for index, key := range keys {
+			requests[index].Match, requests[index].Markers.Deleted, after = key, true, key
 		}
 		responses := nodeapi.CallNodes[[]nodeapi.Replica](ctx, a.Nodes, targets, nodeapi.MergePath, requests)
 		for range targets {
 			err = cmp.Or(err, (<-responses).Err)
 		}
-		if query.After = page.Next; err != nil || query.After == "" {
+		if err != nil || len(keys) < nodeapi.MaxBatchSize {
 			return err
 		}
 	}

@@ -11,8 +11,8 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// maxOldestMatches bounds the memory of retention for each node, and so its deletions per audit.
-const maxOldestMatches = 16384
+// maxOldestMatches bounds the matches that retention reads for each node, and so the time between a decision and its deletion.
+const maxOldestMatches = 2048
 
 // retention finds the matches that exceed the limits of one of their nodes, and would exceed those of a second. One
 // node's mistyped flag therefore deletes nothing. It counts only the matches that it is given,

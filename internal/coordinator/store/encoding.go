@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 
@@ -48,9 +49,28 @@ func encodeRecord(match *Match) ([]byte, error) {
 	return recordEncoder.EncodeAll(value, nil), nil
 }
 
+// entryMarker begins a value in which an index entry precedes the record. It is followed by the entry's size as a varint.
+const entryMarker = 1
+
+// prependEntry returns the value of a key with historyPrefix, given the result of encodeRecord.
+func prependEntry(match *Match, record []byte) string {
+	entry := newEntry(match).Encode()
+	return string(binary.AppendUvarint([]byte{entryMarker}, uint64(len(entry)))) + string(entry) + string(record)
+}
+
+// splitEntry returns no entry for a value that has none.
+func splitEntry(value []byte) (entry, record []byte) {
+	if len(value) > 0 && value[0] == entryMarker {
+		if size, length := binary.Uvarint(value[1:]); length > 0 && size <= uint64(len(value)-1-length) {
+			return value[1+length:][:size], value[1+length:][size:]
+		}
+	}
+	return nil, value
+}
+
 // decodeRecord also accepts plain JSON.
 func decodeRecord(value []byte, record any) (err error) {
-	if !bytes.HasPrefix(value, []byte("{")) {
+	if _, value = splitEntry(value); !bytes.HasPrefix(value, []byte("{")) {
 		value, err = recordDecoder.DecodeAll(value, nil)
 	}
 	return errors.Join(err, json.Unmarshal(value, record))

@@ -105,6 +105,7 @@ type Config struct {
 type Store struct {
 	*Cache
 	config    Config
+	follower  atomic.Pointer[indexFollower] // replaced before loadCount increases
 	hasQuorum atomic.Bool
 	// currentUntil is maxCacheAge after the clock reading at which the last successful linearizable read began.
 	currentUntil atomic.Int64
@@ -118,6 +119,7 @@ type Store struct {
 // New returns a store whose cache holds the last snapshot, if there is one.
 func New(config Config) *Store {
 	store := &Store{Cache: newCache(config.Prefix), config: config}
+	store.follower.Store(newIndexFollower())
 	if err := store.readSnapshot(config.SnapshotPath); err != nil {
 		config.Logger.Warn("ignoring the snapshot of live matches", "path", config.SnapshotPath, "error", err)
 	}
@@ -190,12 +192,15 @@ func (s *Store) followChanges(ctx context.Context, client *clientv3.Client) erro
 	if err := s.replaceAll(response.Header.Revision, response.Kvs); err != nil {
 		return err
 	}
+	follower := newIndexFollower()
+	s.follower.Store(follower)
 	s.loadCount.Add(1)
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	defer group.Wait()
 	defer cancel()
 	group.Go(func() { s.monitorQuorum(ctx, client) })
+	group.Go(func() { s.followHistory(ctx, client, follower) })
 	group.Go(func() { s.writeSnapshots(ctx) })
 	group.Go(func() { s.monitorSpace(ctx) })
 	group.Go(func() { s.advanceUptime(ctx) })
@@ -328,7 +333,7 @@ func (s *Store) putMatch(ctx context.Context, match Match, operations []clientv3
 	if match.isCached() {
 		updateLive = clientv3.OpPut(liveKey, string(value))
 	}
-	operations = append(operations, clientv3.OpPut(historyKey, string(value)), updateLive)
+	operations = append(operations, clientv3.OpPut(historyKey, prependEntry(&match, value)), updateLive, clientv3.OpPut(s.config.Prefix+historyMarkerKey, ""))
 	if match.Guard.Key != "" {
 		conditions, match.Guard = append(conditions, hasRevision(match.Guard.Key, match.Guard.Revision)), RefusalGuard{}
 	}
@@ -350,25 +355,18 @@ func (s *Store) putMatch(ctx context.Context, match Match, operations []clientv3
 // ErrConflict if match.Revision is not current.
 func (s *Store) DeleteMatch(ctx context.Context, match Match) (err error) {
 	historyKey, liveKey := s.config.Prefix+historyPrefix+match.Match, s.config.Prefix+livePrefix+match.Match
-	if match.Revision, err = s.compareAndSwap(ctx, historyKey, match.Revision, clientv3.OpDelete(historyKey), clientv3.OpDelete(liveKey)); err == nil {
+	follower, isStored := s.follower.Load(), match.Revision != 0
+	if match.Revision, err = s.compareAndSwap(ctx, historyKey, match.Revision, clientv3.OpDelete(historyKey), clientv3.OpDelete(liveKey)); err == nil && isStored {
+		follower.update(func() { follower.deletionRevision = max(follower.deletionRevision, match.Revision) })
 		match.State = protocol.MatchDeleted
 		s.applyOwnWrite(match)
 	}
 	return err
 }
 
-// ScanMatches returns up to limit records in any state whose IDs follow after.
-// next is the last ID returned, or empty if no record follows it.
-func (s *Store) ScanMatches(ctx context.Context, after string, limit int) (matches []Match, next string, err error) {
-	return s.scanPrefix(ctx, s.config.Prefix+historyPrefix, after, limit)
-}
-
 // ScanCachedMatches is ScanMatches for the current records of the matches that belong in the cache.
 func (s *Store) ScanCachedMatches(ctx context.Context, after string, limit int) (matches []Match, next string, err error) {
-	return s.scanPrefix(ctx, s.config.Prefix+livePrefix, after, limit)
-}
-
-func (s *Store) scanPrefix(ctx context.Context, prefix, after string, limit int) (matches []Match, next string, err error) {
+	prefix := s.config.Prefix + livePrefix
 	response, err := s.executeOperation(ctx, clientv3.OpGet(prefix+after+"\x00",
 		clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)), clientv3.WithLimit(int64(limit))))
 	if err != nil {

@@ -4,7 +4,7 @@ import { formatCount, formatNumber } from './format.js';
 import { clearCards, getPlaybackURL, showCards } from './match-cards.js';
 import { createMatchChooser, setUpPlayer } from './playback.js';
 import { searchMatches } from './search.js';
-import { fetchJSON, listMatches, setMatchLinks, setQueryParameters, startPolling } from './site.js';
+import { MAX_LIST_LENGTH, fetchJSON, fetchMatches, listMatches, setMatchLinks, setQueryParameters, showError, startPolling } from './site.js';
 
 /** @import {MatchInfo} from './site.js' */
 
@@ -13,14 +13,23 @@ const CARDS_PER_PAGE = 24;
 const MIN_POLL_INTERVAL_MS = 3000;
 /** A long list is polled less often, which bounds a visitor's traffic at about 10 kB/s. */
 const POLL_INTERVAL_PER_MATCH_MS = 10;
+/** A search covers the titles of this many finished matches. The others are found by the start of their IDs. */
+const SEARCHED_RECORDING_COUNT = 1000;
+const ID_SEARCH_LIMIT = 100;
+const ID_SEARCH_DELAY_MS = 150;
+const ID_PATTERN = /^[A-Za-z0-9][\w.-]{0,127}$/;
 const POSITION_KEY = 'tuvalo-list-position';
 
 const player = setUpPlayer();
 const chooseMatch = createMatchChooser(player);
 const search = getElement('search', HTMLInputElement);
+const rangeInputs = { ended_since: getElement('ended-since', HTMLInputElement), ended_before: getElement('ended-before', HTMLInputElement) };
 const parameters = new URLSearchParams(location.search);
 /** @type {Record<string, {matches: MatchInfo[], isComplete: boolean} | undefined>} */
 const listsByState = {};
+/** The matches whose IDs start with `prefix`. @type {{prefix: string, matches: MatchInfo[], isComplete: boolean}} */
+let idSearch = { prefix: '', matches: [], isComplete: true };
+let idSearchTimer = 0;
 let selectedState = STATES.find((state) => state === parameters.get('state')) ?? 'live';
 /** Applied once the lists have loaded. */
 let savedPosition = loadPosition();
@@ -42,20 +51,32 @@ function getShownStates() {
 }
 
 function isLoaded() {
-  return getShownStates().every((state) => listsByState[state]);
+  return getShownStates().every((state) => listsByState[state]) && idSearch.prefix === getQuery();
 }
 
 function findResults() {
-  return searchMatches(getShownStates().flatMap((state) => listsByState[state]?.matches ?? []), getQuery());
+  const listed = getShownStates().flatMap((state) => listsByState[state]?.matches ?? []);
+  const listedIDs = new Set(listed.map(({ match }) => match));
+  const found = idSearch.prefix === getQuery() ? idSearch.matches.filter(({ match }) => !listedIDs.has(match)) : [];
+  return searchMatches([...listed, ...found], getQuery());
+}
+
+/** Says what a search has left out. */
+function describeSearchLimits() {
+  const recordings = listsByState.ended;
+  const titles = recordings?.isComplete ? '' : ` Of the finished matches, the latest ${formatNumber(recordings?.matches.length ?? 0)} were searched. Earlier ones are found by the start of their ID, or in a time range under Finished.`;
+  return titles + (idSearch.isComplete ? '' : ' More IDs may start with this text.');
 }
 
 /** @param {number} resultCount */
 function summarizeResults(resultCount) {
   if (!isLoaded()) return '';
-  const isComplete = getShownStates().every((state) => listsByState[state]?.isComplete);
-  const suffix = isComplete ? '' : ' The list is incomplete: type a whole match ID and press Enter to open it.';
-  if (resultCount > 0) return `Showing ${formatNumber(Math.min(resultCount, cardLimit))} of ${formatCount(resultCount, 'match', 'matches')}.${suffix}`;
+  const suffix = getQuery() ? describeSearchLimits() : '';
+  const shownCount = formatNumber(Math.min(resultCount, cardLimit));
+  if (!getQuery() && !listsByState[selectedState]?.isComplete) return `Showing the first ${shownCount} matches.`;
+  if (resultCount > 0) return `Showing ${shownCount} of ${formatCount(resultCount, 'match', 'matches')}.${suffix}`;
   if (getQuery()) return `No match was found.${suffix}`;
+  if (selectedState === 'ended' && Object.values(rangeInputs).some(({ value }) => value)) return 'No match finished in this time range.';
   if (selectedState === 'scheduled') return 'No match is scheduled.';
   return selectedState === 'live' ? 'No match is live. New ones appear here as they start.' : 'No match has finished yet.';
 }
@@ -81,6 +102,7 @@ function showPage() {
   showCards(results, cardLimit);
   getElement('summary').textContent = summarizeResults(results.length);
   getElement('show-more').hidden = results.length <= cardLimit;
+  getElement('range').hidden = selectedState !== 'ended';
   if (savedPosition && isLoaded()) {
     scrollTo(0, savedPosition.scrollY);
     savedPosition = undefined;
@@ -90,20 +112,43 @@ function showPage() {
 function changeFilter() {
   setQueryParameters({ state: selectedState === 'live' ? '' : selectedState, q: getQuery() });
   cardLimit = CARDS_PER_PAGE;
+  clearTimeout(idSearchTimer);
+  idSearchTimer = setTimeout(searchIDs, getQuery() ? ID_SEARCH_DELAY_MS : 0);
   clearCards();
   showPage();
 }
 
 async function openFirstResult() {
-  if (!isLoaded()) await refreshLists();
+  if (!isLoaded()) await Promise.all([refreshLists(), searchIDs()]);
   // An incomplete or outdated list can lack the exact ID.
   const fetchExactMatch = async () => fetchJSON(getMatchPath(getQuery()));
   const info = await fetchExactMatch().catch(() => findResults()[0]);
   if (info) location.assign(getPlaybackURL(info));
 }
 
+/** Lists one more than the cards can show, the latest end first. */
+function listRecordings() {
+  const bounds = selectedState === 'ended' ? Object.entries(rangeInputs).filter(([, input]) => input.value && input.validity.valid) : [];
+  const range = Object.fromEntries(bounds.map(([name, input]) => [name, new Date(input.value).toISOString()]));
+  const maxCount = getQuery() ? SEARCHED_RECORDING_COUNT : Math.min(cardLimit + 1, MAX_LIST_LENGTH);
+  return fetchMatches({ state: 'ended', order: 'newest', ...range }, maxCount);
+}
+
+async function searchIDs() {
+  const prefix = getQuery();
+  const noResult = { matches: [], isComplete: true };
+  const reportError = (/** @type {unknown} */ cause) => {
+    showError(cause);
+    return { matches: [], isComplete: false };
+  };
+  const result = ID_PATTERN.test(prefix) ? await fetchMatches({ state: 'all', prefix }, ID_SEARCH_LIMIT).catch(reportError) : noResult;
+  if (prefix !== getQuery() || (!prefix && !idSearch.prefix)) return;
+  idSearch = { prefix, ...result };
+  showPage();
+}
+
 const refreshLists = startPolling(
-  () => Promise.all(getShownStates().map(async (state) => { listsByState[state] = await listMatches(state); })).finally(showPage),
+  () => Promise.all(getShownStates().map(async (state) => { listsByState[state] = await (state === 'ended' ? listRecordings() : listMatches(state)); })).finally(showPage),
   () => getShownStates().reduce((total, state) => total + (listsByState[state]?.matches.length ?? 0) * POLL_INTERVAL_PER_MATCH_MS, MIN_POLL_INTERVAL_MS));
 
 for (const state of STATES) {
@@ -117,8 +162,19 @@ for (const state of STATES) {
 getElement('show-more').onclick = () => {
   cardLimit *= 2;
   showPage();
+  if (selectedState === 'ended') refreshLists();
 };
 search.value = parameters.get('q') ?? '';
+searchIDs();
+for (const [name, input] of Object.entries(rangeInputs)) {
+  input.value = parameters.get(name) ?? '';
+  input.onchange = () => {
+    setQueryParameters({ [name]: input.value });
+    listsByState.ended = undefined;
+    changeFilter();
+    refreshLists();
+  };
+}
 search.oninput = () => {
   if (!new URLSearchParams(location.search).has('q')) refreshLists();
   changeFilter();

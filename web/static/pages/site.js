@@ -15,7 +15,7 @@ import { createTokenButton, getToken, recordTokenVerdict } from './token.js';
 
 const LIST_PAGE_SIZE = 1000;
 /** Covers ten times the peak number of live matches. */
-const MAX_LIST_PAGE_COUNT = 20;
+export const MAX_LIST_LENGTH = 20_000;
 
 const coordinator = new CoordinatorClient(DEFAULT_COORDINATORS);
 
@@ -30,20 +30,30 @@ export async function fetchJSON(path) {
   return body;
 }
 
-/** Returns the matches in `state`, the most watched and then the newest first. @param {string} state */
-export async function listMatches(state) {
+/**
+ * Returns the first `maxCount` matches of a list, in the order of the API.
+ * @param {Record<string, string>} parameters @param {number} maxCount
+ */
+export async function fetchMatches(parameters, maxCount = MAX_LIST_LENGTH) {
   /** @type {MatchInfo[]} */
   const matches = [];
   let after = '';
-  for (let pageCount = 0; pageCount === 0 || (after && pageCount < MAX_LIST_PAGE_COUNT); pageCount++) {
-    const page = await fetchJSON(`/v1/matches?limit=${LIST_PAGE_SIZE}&${new URLSearchParams({ state, after })}`);
+  do {
+    const limit = String(Math.min(LIST_PAGE_SIZE, maxCount - matches.length));
+    const page = await fetchJSON(`/v1/matches?${new URLSearchParams({ limit, ...parameters, after })}`);
     matches.push(...page.matches);
     after = page.next ?? '';
-  }
+  } while (after && matches.length < maxCount);
+  return { matches, isComplete: !after };
+}
+
+/** Returns the live or scheduled matches, the most watched and then the newest first. @param {string} state */
+export async function listMatches(state) {
+  const { matches, isComplete } = await fetchMatches({ state });
   // The latest of the started matches comes first, and the earliest of the scheduled ones.
   const getTimeOrder = (/** @type {MatchInfo} */ info) => -Date.parse(info.started_at ?? '') || Date.parse(info.starts_at ?? '') || Number.MAX_SAFE_INTEGER;
   matches.sort((first, second) => second.viewer_count - first.viewer_count || getTimeOrder(first) - getTimeOrder(second));
-  return { matches, isComplete: !after };
+  return { matches, isComplete };
 }
 
 /** Shows `text` and `actions` in the banner, or hides it if `text` is empty. @param {string} text @param {Element[]} actions */

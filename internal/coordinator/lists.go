@@ -1,0 +1,20 @@
+package coordinator
+
+import (
+	"context"
+
+	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/protocol"
+)
+
+// listStoredMatches answers a list that the cache cannot.
+func (s *server) listStoredMatches(ctx context.Context, token auth.VerifiedToken, query cluster.ListQuery) (protocol.MatchList, error) {
+	query.ShowsWithheldEnds = token.IsUndelayed
+	matches, next, err := s.store.FindMatchPage(ctx, query)
+	list := protocol.MatchList{Matches: make([]protocol.MatchInfo, len(matches)), Next: next}
+	for index, match := range matches {
+		list.Matches[index] = s.describeView(&match.MatchRecord, token)
+	}
+	return list, err
+}
