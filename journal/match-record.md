@@ -66,4 +66,6 @@ backup's schedule, gained versions with each ledger, and then replaced the other
 The version must not order what a record has only inferred. Such a record is now marked, and takes its schedule and start from any copy that has recorded them, on archive nodes as in etcd
 (`TestRecordThatIsRebuiltFromOneNodeAndABackupYieldsToTheRecordedStart`). A counter of schedule changes was rejected, because a rollback repeats it too.
 
-One case remains, from reading. Scheduling needs no archive node, so a request succeeds after a rollback of etcd while the nodes with the lost changes are down. If two or more were lost, they replace it when they return.
+Scheduling needs no archive node, so a request succeeds after a rollback of etcd while the nodes with the lost changes are down. If two or more were lost, they replaced it when they returned.
+Requiring a quorum of archive nodes would stop scheduling during their outages. Instead each change has a version that exceeds the previous one and is at least the time, so only a rollback together with
+a clock that is behind the lost changes can misorder them (`TestChangeOfAScheduleAfterARollbackOfEtcdOutlastsTheLostChanges`).

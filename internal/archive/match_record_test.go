@@ -2,6 +2,7 @@ package archive
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -76,4 +77,35 @@ func TestChangesOfSchedulesSurviveARollbackOfEtcd(t *testing.T) {
 			t.Errorf("the schedules are %q, expected %q", actual, expected)
 		}
 	}
+}
+
+func TestChangeOfAScheduleAfterARollbackOfEtcdOutlastsTheLostChanges(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t, Config{})
+	scheduleMatch := func(title string) {
+		testenv.WaitUntil(t, testTimeout, func() error { return d.client.ScheduleMatch(t.Context(), "final", protocol.Schedule{Title: title}) })
+	}
+	scheduleMatch("first")
+	snapshot := d.copyCoordinatorDisk()
+	delay := protocol.Milliseconds(60_000)
+	testenv.RequireNoError(t, d.client.ScheduleMatch(t.Context(), "final", protocol.Schedule{Delay: &delay}))
+	for _, title := range []string{"second", "third", "fourth", "fifth"} {
+		scheduleMatch(title)
+	}
+	d.waitForFullReplication()
+	for _, a := range d.archives {
+		d.stopNode(a.id)
+	}
+	d.restoreCoordinatorDisk(snapshot)
+	scheduleMatch("latest")
+	for _, a := range d.archives {
+		d.startArchive(a)
+	}
+	testenv.WaitUntil(t, testTimeout, func() error { // only the archive nodes know the delay
+		records, err := d.listRecords("scheduled")
+		if len(records) != 1 || records[0].Title != "latest" || records[0].ScheduledDelay != delay {
+			return fmt.Errorf("the schedules are %+v (%w), expected one with the title latest and the delay %d", records, err, delay)
+		}
+		return nil
+	})
 }

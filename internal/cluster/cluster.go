@@ -92,8 +92,13 @@ type MatchRecord struct {
 	// Title and StartsAt come from the match's protocol.Schedule.
 	Title    string    `json:"title,omitempty"`
 	StartsAt time.Time `json:"starts_at,omitzero"`
+	// ScheduleVersion orders the changes of a schedule. Unlike RecordVersion it is at least the Unix time in milliseconds,
+	// so it does not repeat after a rollback of etcd. It is 0 from the start on.
+	ScheduleVersion int64 `json:"schedule_version,omitempty"`
 	// ScheduledDelay is the spectator delay of the schedule. From the start on, the key has it.
 	ScheduledDelay protocol.Milliseconds `json:"scheduled_delay_ms,omitempty"`
+	// DelayVersion is the ScheduleVersion of the last change that named a delay. Other changes keep the delay.
+	DelayVersion int64 `json:"delay_version,omitempty"`
 	// ReleasedEnd equals EndedAt once the spectator delay has passed since then. See IsEndWithheld.
 	ReleasedEnd time.Time `json:"released_end,omitzero"`
 	// IsStartsAtUnknown marks a record that was rebuilt from nodes that held no copy of it.

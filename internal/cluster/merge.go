@@ -10,7 +10,7 @@ import (
 )
 
 // MergeRecords combines two copies of the record of one match key, from etcd, an archive node or a backup. It keeps every
-// ledger and the later decision, and undoes no deletion, epoch or End. Otherwise the higher RecordVersion counts, or else first.
+// ledger and the later decision, and undoes no deletion, epoch or End. Otherwise the higher version counts, or else first.
 // A final decision ends a later epoch, which only a coordinator that had lost the End can have granted, but keeps its frames.
 func MergeRecords(first, second MatchRecord) MatchRecord {
 	merged, other := first, second
@@ -19,6 +19,7 @@ func MergeRecords(first, second MatchRecord) MatchRecord {
 		CompareBools(second.Decision.IsFinal(), first.Decision.IsFinal()),
 		cmp.Compare(second.Epoch, first.Epoch),
 		CompareBools(second.IsFinished(), first.IsFinished()),
+		cmp.Compare(second.ScheduleVersion, first.ScheduleVersion),
 		cmp.Compare(second.RecordVersion, first.RecordVersion),
 	) > 0 {
 		merged, other = second, first
@@ -44,6 +45,9 @@ func MergeRecords(first, second MatchRecord) MatchRecord {
 	merged.AddEpochAfterEnd(DecidedEpoch{Epoch: max(other.Epoch, other.Decision.EpochAfterEnd)})
 	for _, epoch := range other.Decision.Epochs {
 		merged.AddEpochAfterEnd(epoch)
+	}
+	if merged.Epoch == 0 && other.DelayVersion > merged.DelayVersion {
+		merged.ScheduledDelay, merged.DelayVersion = other.ScheduledDelay, other.DelayVersion
 	}
 	merged.adoptRecordedStart(&other)
 	if merged.IsStartsAtUnknown {

@@ -49,8 +49,9 @@ func (s *server) handleSchedule(request *http.Request, id string) (any, error) {
 			return nil, err
 		}
 		match.Title, match.StartsAt, match.ScheduledKbps = schedule.Title, schedule.StartsAt, cmp.Or(schedule.BitrateKbps, defaultScheduledKbps)
+		match.ScheduleVersion = max(match.ScheduleVersion+1, time.Now().UnixMilli())
 		if schedule.Delay != nil {
-			match.ScheduledDelay = *schedule.Delay
+			match.ScheduledDelay, match.DelayVersion = *schedule.Delay, match.ScheduleVersion
 		}
 		if match.Revision == 0 {
 			match, err = s.store.CreateSchedule(request.Context(), match, maxScheduledMatches)

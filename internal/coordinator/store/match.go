@@ -111,6 +111,9 @@ func (m *Match) prepareWrite() {
 		m.CloseLedger()
 	}
 	m.EndRequested = m.EndRequested && !m.IsFinal()
+	if m.Epoch > 0 {
+		m.ScheduleVersion, m.DelayVersion = 0, 0
+	}
 	m.RecordVersion++
 }
 
