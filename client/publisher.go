@@ -182,6 +182,14 @@ func (p *Publisher) WriteFrame(frame EncodedFrame) (header protocol.FrameHeader,
 	return header, cmp.Or(context.Cause(p.lifetime), err)
 }
 
+// WriteEvent sends a timed event for the first picture that is presented at or after eventTime, which counts as
+// EncodedFrame.Timestamp does and must not decrease. Write it before that picture. An event that is refused with
+// protocol.CodeBadFrame or protocol.CodeRateLimited changes nothing. Events take sequences, as frames do.
+func (p *Publisher) WriteEvent(key, data string, eventTime time.Duration) (err error) {
+	p.driver.Do(func(now time.Duration) { err = p.session.WriteEvent(now, key, data, eventTime) })
+	return cmp.Or(context.Cause(p.lifetime), err)
+}
+
 // Finish ends the match and closes the publisher. It returns nil once every frame
 // is saved, and an *UnsavedError if the match ended with a gap.
 func (p *Publisher) Finish(ctx context.Context) error {

@@ -24,6 +24,9 @@ type ReplayOptions struct {
 	To time.Duration
 	// Audio adds the frames of the audio track, in the order in which they were published.
 	Audio bool
+	// Events adds a frame of kind protocol.EventFrame for each timed event, starting with the latest of
+	// each key. protocol.ParseEvent decodes it.
+	Events bool
 	// AcceptsReordering says that the caller applies each frame's PresentationOffset. Without it,
 	// an epoch with B-frames ends the replay with protocol.CodeUnsupportedVersion.
 	AcceptsReordering bool
@@ -36,8 +39,8 @@ func (o *ReplayOptions) encodeQuery(from time.Duration) string {
 	if o.To != 0 {
 		query.Set("to", o.To.String())
 	}
-	if o.Audio {
-		query.Set(protocol.TracksParameter, string(protocol.TrackVideo+","+protocol.TrackAudio))
+	if tracks := protocol.ListTracks(o.Audio, o.Events); tracks != nil {
+		query.Set(protocol.TracksParameter, protocol.FormatTracks(tracks))
 	}
 	if o.AcceptsReordering {
 		query.Set(protocol.ReorderingParameter, "true")
@@ -53,6 +56,7 @@ type ReplayReader struct {
 	info       protocol.ReplayInfo
 	config     protocol.StreamConfig
 	assembler  protocol.Assembler
+	events     protocol.EventFilter
 	frameCount int // in body
 	result     error
 	buffer     [protocol.MaxMessageSize]byte
@@ -171,7 +175,9 @@ func (r *ReplayReader) ReadFrame() (protocol.Frame, error) {
 		}
 		r.cursor.Advance(&frame.FrameHeader)
 		r.resumeFrom, r.failureCount = r.cursor.Timestamp.Duration(), 0
-		return frame, nil
+		if r.events.PassFrame(&frame) {
+			return frame, nil
+		}
 	}
 	return protocol.Frame{}, r.result
 }

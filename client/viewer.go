@@ -35,6 +35,9 @@ type WatchOptions struct {
 	BaseLayerOnly bool
 	// Audio adds the frames of kind protocol.Audio, if the match has any.
 	Audio bool
+	// Events adds a frame of kind protocol.EventFrame for each timed event, starting with the latest of
+	// each key. protocol.ParseEvent decodes it. It is never Stale.
+	Events bool
 	// AcceptsReordering says that the caller applies Frame.PresentationOffset. Without it, a match
 	// with B-frames fails with protocol.CodeUnsupportedVersion.
 	AcceptsReordering bool
@@ -131,7 +134,7 @@ func (c *Client) Watch(ctx context.Context, match string, options WatchOptions) 
 	handler := &viewerHandler{Viewer: v, refresher: newRefresher(), ticketAction: action}
 	v.status.WaitState = ticket.State
 	config := subscription.Config{
-		Timing: subscription.ViewerTiming, BaseLayerOnly: options.BaseLayerOnly, Audio: options.Audio,
+		Timing: subscription.ViewerTiming, BaseLayerOnly: options.BaseLayerOnly, Audio: options.Audio, Events: options.Events,
 		AcceptsReordering: options.AcceptsReordering, Waits: options.Wait, DefersAcks: true, Seed: rand.Uint64(),
 	}
 	handler.session = subscription.New(config, v.driver, handler)
@@ -149,7 +152,7 @@ func (v *Viewer) ReadFrame(ctx context.Context) (Frame, error) {
 	for {
 		hasEnded := v.lifetime.Err() != nil
 		if frame, ok := v.takeFrame(); ok {
-			frame.Stale = time.Since(frame.CapturedAt) > protocol.MaxFrameAge
+			frame.Stale = frame.Kind != protocol.EventFrame && time.Since(frame.CapturedAt) > protocol.MaxFrameAge
 			return frame, nil
 		} else if hasEnded {
 			return Frame{}, context.Cause(v.lifetime)
@@ -221,6 +224,7 @@ type viewerHandler struct {
 	ticketAction string
 	assembler    protocol.Assembler
 	cursor       protocol.Cursor
+	events       protocol.EventFilter
 	config       protocol.StreamConfig
 	renewals     singleflight.Group
 	// Each renewal stores a new pointer in token. refusedToken is that of the last ticket request if it was refused.
@@ -298,7 +302,9 @@ func (h *viewerHandler) HandleChunk(now time.Duration, chunk *protocol.Chunk) er
 		return protocol.Errorf(protocol.CodeBadFrame, "frame %v is out of order or undecodable at cursor %v", frame.FrameID, h.cursor)
 	}
 	h.status.WaitState = ""
-	h.cursor.Advance(&frame.FrameHeader)
+	if h.cursor.Advance(&frame.FrameHeader); !h.events.PassFrame(&frame) {
+		return nil
+	}
 	frame.Payload = bytes.Clone(frame.Payload)
 	h.queue = append(h.queue, queuedFrame{
 		Frame: Frame{Frame: frame, Config: h.config, CapturedAt: clock.ToTime(frame.CaptureTime)}, arrivedAt: now, endOffset: h.receivedBytes,

@@ -132,6 +132,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 ## Tracks and media
 
 - [A spectator delay that reads no wall clock](spectator-delay.md)
+- [Timed events without state in servers](timed-events.md)
 - [The first OBS recipe lost frames and reported success](obs-recipe-too-slow.md)
 - [One rule for an input's timestamps](timeline-rule.md)
 - [Sound from files and pipes](input-audio.md)

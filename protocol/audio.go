@@ -11,9 +11,25 @@ type Track string
 
 // Tracks. Every epoch has video.
 const (
-	TrackVideo Track = "video"
-	TrackAudio Track = "audio"
+	TrackVideo  Track = "video"
+	TrackAudio  Track = "audio"
+	TrackEvents Track = "events"
 )
+
+// ListTracks returns what a client declares to get the optional tracks, or nil for video alone.
+func ListTracks(hasAudio, hasEvents bool) []Track {
+	tracks := []Track{TrackVideo}
+	if hasAudio {
+		tracks = append(tracks, TrackAudio)
+	}
+	if hasEvents {
+		tracks = append(tracks, TrackEvents)
+	}
+	if len(tracks) == 1 {
+		return nil
+	}
+	return tracks
+}
 
 const (
 	// MaxAudioFrameSize is the largest audio packet in bytes. It always fits one chunk.

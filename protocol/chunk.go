@@ -19,8 +19,8 @@ const (
 )
 
 // Chunk carries the bytes of a frame's payload from Offset on. A frame's chunks
-// are sent in order. A chunk with Offset 0 abandons any incomplete frame, unless it is audio.
-// An audio frame is always one chunk, and may come between the chunks of a video frame.
+// are sent in order. A chunk with Offset 0 abandons any incomplete frame, unless it is not video.
+// An audio or event frame is always one chunk, and may come between the chunks of a video frame.
 //
 //	type u8 | kind u8 | epoch u32 | sequence u32 | reference u32 |
 //	timestamp i64 | capture_time i64 | frame_size u32 | offset u32 | [presentation_offset i32] | data
@@ -45,7 +45,7 @@ func (h *FrameHeader) GetChunkHeaderSize() int {
 // GetChunkDataSize returns the payload in each of the frame's chunks but the last. It is
 // preferredSize, unless a chunk cannot hold that much or the frame cannot be split.
 func (h *FrameHeader) GetChunkDataSize(preferredSize int) int {
-	if h.Kind == Audio {
+	if !h.Kind.IsVideo() {
 		return MaxChunkDataSize
 	}
 	return min(preferredSize, MaxMessageSize-h.GetChunkHeaderSize())
@@ -122,16 +122,19 @@ func (c *Chunk) validate() error {
 		return Errorf(CodeBadFrame, "frame has epoch %d and sequence %d; both start at 1", c.Epoch, c.Sequence)
 	case c.Kind.HasReference() == (c.Reference == 0) || c.Reference >= c.Sequence:
 		return Errorf(CodeBadFrame, "frame %d of kind %v cannot have reference %d", c.Sequence, c.Kind, c.Reference)
-	case c.Kind == Audio && (c.FrameSize > MaxAudioFrameSize || len(c.Data) != int(c.FrameSize)):
-		return Errorf(CodeBadFrame, "audio frame %d has %d bytes, and its chunk %d; expected one chunk of at most %d",
-			c.Sequence, c.FrameSize, len(c.Data), MaxAudioFrameSize)
-	case c.Kind == Audio && c.PresentationOffset != 0:
-		return Errorf(CodeBadFrame, "audio frame %d cannot have presentation offset %v", c.Sequence, c.PresentationOffset)
+	case !c.Kind.IsVideo() && (c.FrameSize > MaxAudioFrameSize || len(c.Data) != int(c.FrameSize)):
+		return Errorf(CodeBadFrame, "%v frame %d has %d bytes, and its chunk %d; expected one chunk of at most %d",
+			c.Kind, c.Sequence, c.FrameSize, len(c.Data), MaxAudioFrameSize)
+	case !c.Kind.IsVideo() && c.PresentationOffset != 0:
+		return Errorf(CodeBadFrame, "%v frame %d cannot have presentation offset %v", c.Kind, c.Sequence, c.PresentationOffset)
 	case c.FrameSize > MaxFrameSize:
 		return Errorf(CodeBadFrame, "frame %d has %d bytes; the limit is %d", c.Sequence, c.FrameSize, MaxFrameSize)
 	case uint64(c.Offset)+uint64(len(c.Data)) > uint64(c.FrameSize):
 		return Errorf(CodeBadFrame, "chunk of %d bytes at offset %d exceeds frame_size %d",
 			len(c.Data), c.Offset, c.FrameSize)
+	case c.Kind == EventFrame:
+		_, err := ParseEvent(&Frame{FrameHeader: c.FrameHeader, Payload: c.Data})
+		return err
 	}
 	return nil
 }
@@ -146,7 +149,7 @@ type Assembler struct {
 // Add consumes chunk, and returns its frame if the chunk completes it. The
 // payload aliases chunk.Data or a buffer that the next call reuses.
 func (a *Assembler) Add(chunk *Chunk) (frame Frame, complete bool, err error) {
-	if chunk.Kind == Audio {
+	if !chunk.Kind.IsVideo() {
 		return Frame{FrameHeader: chunk.FrameHeader, Payload: chunk.Data}, true, nil
 	}
 	if chunk.Offset == 0 {

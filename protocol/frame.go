@@ -55,18 +55,19 @@ type FrameKind uint8
 
 // Frame kinds. Keyframes and T0 frames are the base frames.
 const (
-	Keyframe FrameKind = iota // no reference
-	T0                        // references the previous base frame
-	T1                        // references the previous base frame; never referenced
-	_                         // reserved for a third temporal layer
-	Audio                     // one Opus or AAC packet; no reference, and never referenced
+	Keyframe   FrameKind = iota // no reference
+	T0                          // references the previous base frame
+	T1                          // references the previous base frame; never referenced
+	_                           // reserved for a third temporal layer
+	Audio                       // one Opus or AAC packet; no reference, and never referenced
+	EventFrame                  // a TimedEvent. Its Timestamp is that of the latest earlier video frame.
 )
 
 // IsVideo reports whether a frame of this kind is a picture.
 func (k FrameKind) IsVideo() bool { return k <= T1 }
 
 // IsValid reports whether k is one of the kinds of this package.
-func (k FrameKind) IsValid() bool { return k <= T1 || k == Audio }
+func (k FrameKind) IsValid() bool { return k <= T1 || k == Audio || k == EventFrame }
 
 // HasReference reports whether a frame of this kind depends on an earlier one.
 func (k FrameKind) HasReference() bool { return k == T0 || k == T1 }
@@ -78,7 +79,7 @@ func (k FrameKind) String() string {
 	if !k.IsValid() {
 		return fmt.Sprintf("FrameKind(%d)", uint8(k))
 	}
-	return [...]string{"keyframe", "T0", "T1", Audio: "audio"}[k]
+	return [...]string{"keyframe", "T0", "T1", Audio: "audio", EventFrame: "event"}[k]
 }
 
 // FrameID identifies a frame within a match. Epochs and sequences start at 1, so
@@ -96,14 +97,14 @@ func (id FrameID) Compare(other FrameID) int {
 // FrameHeader is everything that servers know about a frame.
 type FrameHeader struct {
 	FrameID
-	// Reference is the sequence of the latest earlier base frame, or 0 in a keyframe or audio frame.
+	// Reference is the sequence of the latest earlier base frame, or 0 in a frame of another kind than T0 and T1.
 	Reference uint32
 	Kind      FrameKind
 	// Timestamp is the decode time since the start of the match, in whole
-	// microseconds. It strictly increases within a track, across epochs too.
+	// microseconds. It strictly increases within the video and the audio, across epochs too.
 	Timestamp time.Duration
 	// PresentationOffset is the presentation time minus Timestamp, in whole microseconds.
-	// It is 0 for audio, and unless the epoch has a StreamConfig.ReorderDepth.
+	// It is 0 for audio and events, and unless the epoch has a StreamConfig.ReorderDepth.
 	PresentationOffset time.Duration
 	// CaptureTime is a monotonic clock reading. On the wire it is on the clock of
 	// the connection's server; the client translates it.
@@ -113,7 +114,7 @@ type FrameHeader struct {
 // GetPresentationTime returns when the frame is presented, since the start of the match.
 func (h *FrameHeader) GetPresentationTime() time.Duration { return h.Timestamp + h.PresentationOffset }
 
-// Frame is one encoded picture or audio packet. Its payload is opaque to servers.
+// Frame is one encoded picture, audio packet or event.
 type Frame struct {
 	FrameHeader
 	Payload []byte
@@ -129,13 +130,18 @@ type Cursor struct {
 	// Timestamp is that of the last video frame received. It applies if Epoch is not 0.
 	Timestamp Microseconds `json:"timestamp_us"`
 	Audio     AudioCursor  `json:"audio,omitzero"`
+	// Event is the last event frame received, or zero.
+	Event FrameID `json:"event,omitzero"`
 }
 
 // Precedes reports whether header is later than the cursor's position in its track, in both
-// identifier and timestamp, and in no earlier epoch than the other track.
+// identifier and timestamp, and in no earlier epoch than another track.
 func (c Cursor) Precedes(header *FrameHeader) bool {
-	if header.Epoch < max(c.Epoch, c.Audio.Epoch) {
+	if header.Epoch < max(c.Epoch, c.Audio.Epoch, c.Event.Epoch) {
 		return false
+	}
+	if header.Kind == EventFrame {
+		return header.Compare(c.Event) > 0
 	}
 	if header.Kind == Audio {
 		return c.Audio.Epoch == 0 || header.Compare(c.Audio.FrameID) > 0 && header.Timestamp > c.Audio.Timestamp.Duration()
@@ -150,14 +156,22 @@ func (c Cursor) CanDecode(header *FrameHeader) bool {
 
 // GetNewest returns the latest frame received in any track.
 func (c Cursor) GetNewest() FrameID {
-	if c.Audio.Compare(c.FrameID) > 0 {
-		return c.Audio.FrameID
+	newest := c.FrameID
+	if c.Audio.Compare(newest) > 0 {
+		newest = c.Audio.FrameID
 	}
-	return c.FrameID
+	if c.Event.Compare(newest) > 0 {
+		return c.Event
+	}
+	return newest
 }
 
 // Advance moves the cursor past header, in its track.
 func (c *Cursor) Advance(header *FrameHeader) {
+	if header.Kind == EventFrame {
+		c.Event = header.FrameID
+		return
+	}
 	if header.Kind == Audio {
 		c.Audio = AudioCursor{FrameID: header.FrameID, Timestamp: ToMicroseconds(header.Timestamp)}
 		return

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
+	"strings"
 )
 
 // The body of GET /v1/matches/{match}/replay is a sequence of messages, each
@@ -33,6 +35,20 @@ const (
 	// ReorderingParameter is "true" or "false".
 	ReorderingParameter = "accepts_reordering"
 )
+
+// FormatTracks returns the value of TracksParameter for tracks.
+func FormatTracks(tracks []Track) string {
+	names := make([]string, len(tracks))
+	for index, track := range tracks {
+		names[index] = string(track)
+	}
+	return strings.Join(names, ",")
+}
+
+// DeclaresTrack reports whether a value of TracksParameter names track.
+func DeclaresTrack(parameter string, track Track) bool {
+	return slices.Contains(strings.Split(parameter, ","), string(track))
+}
 
 // ReplayInfo describes the whole stored match, whatever range was requested.
 type ReplayInfo struct {

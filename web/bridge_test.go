@@ -70,6 +70,8 @@ type pair struct {
 	effects   []string
 	// hasAudio gives the sessions that start later an audio track.
 	hasAudio bool
+	// hasEvents does the same for the event track.
+	hasEvents bool
 	// waits is subscription.Config.Waits for a viewer that starts later.
 	waits bool
 	// encodeDelay is the age of a video frame when it is written.
@@ -130,11 +132,13 @@ func (p *pair) describeOutput(id transport.ConnectionID, data []byte) string {
 
 func (p *pair) startViewer(relays []protocol.Endpoint) {
 	p.viewer = subscription.New(subscription.Config{
-		Timing: subscription.ViewerTiming, Audio: p.hasAudio, AcceptsReordering: p.hasAudio, Waits: p.waits, Seed: p.seed,
+		Timing: subscription.ViewerTiming, Audio: p.hasAudio, Events: p.hasEvents, AcceptsReordering: p.hasAudio, Waits: p.waits, Seed: p.seed,
 	}, p, p)
 	p.viewer.SetToken("token")
 	p.session = p.viewer
-	p.callJavaScript("startViewer", 0, map[string]bool{"audio": p.hasAudio, "acceptsReordering": p.hasAudio, "waits": p.waits})
+	p.callJavaScript("startViewer", 0, map[string]bool{
+		"audio": p.hasAudio, "events": p.hasEvents, "acceptsReordering": p.hasAudio, "waits": p.waits,
+	})
 	p.setTicket(protocol.Ticket{Relays: relays, Incarnation: "first"})
 }
 
@@ -172,6 +176,22 @@ func (p *pair) writeFrame(kind protocol.FrameKind, size int) {
 		header := testenv.Must(p.publisher.WriteFrame(p.Now, frame))(p.T)
 		p.cursor.Advance(&header)
 	})
+}
+
+func (p *pair) writeEvent(key, data string) {
+	p.callBoth("writeEvent", 0, []string{key, data}, func() {
+		if err := p.publisher.WriteEvent(p.Now, key, data, p.Now); err != nil {
+			p.recordEffect("refuse", protocol.AsError(err).Code)
+		}
+	})
+}
+
+// newEventChunk returns an event that follows the viewer's cursor.
+func (p *pair) newEventChunk() *protocol.Chunk {
+	chunk := p.newChunk(protocol.Audio, 0)
+	chunk.Kind, chunk.Data = protocol.EventFrame, (&protocol.TimedEvent{Key: "score", ID: chunk.FrameID}).EncodePayload(chunk.Timestamp)
+	chunk.FrameSize = uint32(len(chunk.Data))
+	return chunk
 }
 
 // newChunk returns a whole frame that follows the viewer's cursor.

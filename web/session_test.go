@@ -264,13 +264,13 @@ func TestGoAndJavaScriptCommandKeyframesForAStillPicture(t *testing.T) {
 }
 
 func TestGoAndJavaScriptAgreeOnRandomSessions(t *testing.T) {
-	const seedCount, stepCount = 24, 400
+	const seedCount, stepCount = 28, 400
 	b := startBridge(t)
 	for seed := range uint64(seedCount) {
 		command := []string{"watch", "publish"}[seed%2]
 		t.Run(fmt.Sprint(command, " seed ", seed), func(t *testing.T) {
 			p, random := newPair(t, b, seed), rand.New(rand.NewPCG(seed, 1))
-			p.hasAudio = seed >= 16
+			p.hasAudio, p.hasEvents = seed >= 16 && seed < 26, seed >= 24
 			p.runCommand(command, []string{"a", "b", "c"}[:1+seed%3])
 			for range stepCount {
 				p.runRandomStep(random)
@@ -305,6 +305,11 @@ func (p *pair) runRandomStep(random *rand.Rand) {
 		p.encodeDelay = drawDuration(random, 1000)
 		p.writeFrame(protocol.Audio, 1)
 	}
+	if p.publisher != nil && p.hasEvents && random.IntN(20) == 0 {
+		for range random.IntN(2 * protocol.MaxEventBurst) { // some exceed each limit
+			p.writeEvent(strings.Repeat("é", 2*random.IntN(18)), strings.Repeat("€", random.IntN(360)))
+		}
+	}
 	open := slices.DeleteFunc(slices.Clone(p.Connections), func(c *transporttest.Connection) bool { return c.Closed })
 	if len(open) == 0 {
 		return
@@ -338,6 +343,9 @@ func (p *pair) drawMessage(random *rand.Rand) protocol.Message {
 		abandoned.FrameSize++
 		if p.hasAudio {
 			messages = append(messages, p.newChunk(protocol.Audio, drawDuration(random, 3000)))
+		}
+		if p.hasEvents {
+			messages = append(messages, p.newEventChunk())
 		}
 		messages = append(messages, &protocol.Deadline{Time: p.Now + drawDuration(random, 2000)})
 		messages = append(messages, abandoned, p.newChunk(protocol.FrameKind(random.IntN(3)), drawDuration(random, 3000)),

@@ -37,7 +37,7 @@ func (s *server) readEpochState(ctx context.Context, start *record.Record) *node
 		if err == nil {
 			state.Keyframe, err = s.findLastKeyframe(start, last)
 		}
-		if epoch.Descriptor != nil && epoch.Descriptor.Config.HasAudio() {
+		if last.Kind == protocol.EventFrame || epoch.Descriptor != nil && epoch.Descriptor.Config.HasAudio() {
 			state.Boundaries = append(state.Boundaries, s.findOtherTrack(ctx, start, last)...)
 		}
 	}
@@ -73,7 +73,7 @@ func isIntact(replica *nodeapi.Replica, start *record.Record) bool {
 
 // findLastKeyframe returns the last keyframe at or before last, or 0. Timestamps order the frames of only one track.
 func (s *server) findLastKeyframe(start *record.Record, last record.Outline) (uint32, error) {
-	if last.Kind.IsVideo() {
+	if last.Kind != protocol.Audio {
 		return s.store.FindKeyframe(start.Match, start.Epoch, last.Timestamp)
 	}
 	earlier := last.Timestamp - protocol.ToMicroseconds(protocol.MaxTrackSkew)

@@ -180,8 +180,8 @@ func unwrapBackfill(message protocol.Message) protocol.Message {
 
 // encoderLimiter limits either the backfill of a connection or all its other messages.
 type encoderLimiter struct {
-	bytes, messages, audioFrames *rate.Limiter
-	highestSequence              uint32
+	bytes, messages, audioFrames, eventFrames *rate.Limiter
+	highestSequence                           uint32
 	// hasResentFrame is true if the current burst was charged for a frame that the origin needed again.
 	hasResentFrame bool
 	renewalCount   int
@@ -197,6 +197,7 @@ func (l *encoderLimiter) resetBurst() {
 	l.bytes = rate.NewLimiter(maxBytesPerSecond, maxByteBurst)
 	l.messages = rate.NewLimiter(maxMessagesPerSecond, maxMessageBurst)
 	l.audioFrames = rate.NewLimiter(protocol.MaxAudioFrameRate, maxMessageBurst)
+	l.eventFrames = rate.NewLimiter(protocol.MaxEventFrameRate, maxMessageBurst)
 	l.hasResentFrame = false
 }
 
@@ -220,11 +221,16 @@ func (l *encoderLimiter) consumeTokens(message protocol.Message) error {
 	if isChunk && !l.bytes.AllowN(now, max(len(chunk.Data), minChunkCost)) {
 		return protocol.Errorf(protocol.CodeRateLimited, "the stream exceeds %d kbit/s", protocol.MaxBitrateKbps)
 	}
-	if isChunk && chunk.Kind == protocol.Audio {
+	switch {
+	case isChunk && chunk.Kind == protocol.Audio:
 		if !l.audioFrames.AllowN(now, 1) {
 			return protocol.Errorf(protocol.CodeRateLimited, "the encoder exceeds %d audio frames per second", protocol.MaxAudioFrameRate)
 		}
-	} else if (!isChunk || chunk.Offset == 0) && !l.messages.AllowN(now, 1) {
+	case isChunk && chunk.Kind == protocol.EventFrame:
+		if !l.eventFrames.AllowN(now, 1) {
+			return protocol.Errorf(protocol.CodeRateLimited, "the encoder exceeds %d event frames per second", protocol.MaxEventFrameRate)
+		}
+	case (!isChunk || chunk.Offset == 0) && !l.messages.AllowN(now, 1):
 		return protocol.Errorf(protocol.CodeRateLimited, "the encoder exceeds %d frames and %d other messages per second",
 			protocol.MaxFrameRate, maxControlRate)
 	}

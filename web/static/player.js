@@ -290,6 +290,7 @@ export class TuvaloPlayer extends PlayerAttributes {
   #handleWorkerMessage({ data, ports }) {
     if (data.type === 'audio') this.#audio.playBlock(data.block, data.postedAt);
     if (data.type === 'discardAudio') this.#audio.discardBlocks();
+    if (data.type === 'events') this.#emitTimedEvents(data);
     if (data.type === 'finish') {
       this.#hasPassedLoss = Boolean(data.hasPassedLoss);
       this.#finish(data.code && new TuvaloError(data.code, data.message));
@@ -299,6 +300,7 @@ export class TuvaloPlayer extends PlayerAttributes {
     if (data.type === 'picture') {
       this.#presentPicture(data);
       data.picture.close();
+      this.#emitTimedEvents(data);
     } else if (data.type === 'token') {
       this.#sendToken(ports[0]);
     } else {
@@ -328,6 +330,12 @@ export class TuvaloPlayer extends PlayerAttributes {
     if (seekTimestamp === this.#seekTimestamp) this.#isSeeking = false;
     this.#hasRetriedToken = false;
     this.#emitEvent('frame', { picture, epoch, sequence, layer: kind === FrameKind.T1 ? 1 : 0, delayMs });
+  }
+
+  /** @param {{events: import('./lib/timed-event.js').TimedEvent[], seekTimestamp?: number}} message */
+  #emitTimedEvents({ events, seekTimestamp }) {
+    if (seekTimestamp !== this.#seekTimestamp) return;
+    for (const { key, data, time } of events) this.#emitEvent('timedevent', { key, data, seconds: time / SECOND });
   }
 
   /** @param {MessagePort} port */

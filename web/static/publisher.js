@@ -34,7 +34,7 @@ const MAX_UNSENT_MS = 250;
 const BaseTarget = /** @type {new () => import('./lib/player-types.js').TypedEventTarget<PublisherEvents> & EventTarget} */ (EventTarget);
 
 export class CanvasPublisher extends BaseTarget {
-  /** Counters since `start`. A frame is a picture or an audio packet. */
+  /** Counters since `start`. A frame is a picture, an audio packet or a copy of an event. */
   statistics = { codec: '', origin: '', targetKbps: 0, pictureCount: 0, frameCount: 0, savedCount: 0 };
 
   #canvas;
@@ -125,6 +125,19 @@ export class CanvasPublisher extends BaseTarget {
   }
 
   /**
+   * Sends a timed event, which players emit with the next picture that is captured. It returns false unless the
+   * publisher is publishing. An event beyond the limits throws a TuvaloError, and the match continues.
+   * @param {string} key @param {string} data
+   */
+  sendEvent(key, data) {
+    const publication = this.#publication;
+    if (this.#state !== 'publishing' || !publication) return false;
+    this.#driver.run((now) => publication.writeEvent(now, key, data, now - (this.#encoder?.startedAt ?? now)));
+    this.statistics.frameCount = publication.frameCount;
+    return true;
+  }
+
+  /**
    * Ends the match. It resolves once every frame is saved, and rejects with the code "unsaved" after a gap.
    * After a timeout it rejects with "unavailable", but the publisher keeps its frames and keeps trying:
    * call it again to wait longer, or `close` to give them up.
@@ -196,7 +209,7 @@ export class CanvasPublisher extends BaseTarget {
     this.#newestTimestamp = Math.max(this.#newestTimestamp, frame.timestamp);
     try {
       this.#driver.run((now) => this.#publication?.writeFrame(now, frame));
-      this.statistics.frameCount++;
+      this.statistics.frameCount = this.#publication?.frameCount ?? 0;
       if (!isAudio) this.statistics.pictureCount++;
     } catch (error) {
       this.#stop(toTuvaloError(error));

@@ -60,6 +60,13 @@ const methods = {
   tick: () => machine.tick(now),
   requestKeyframe: () => machine.requestKeyframe(),
   writeFrame: ({ value: { kind, size, age } }) => machine.writeFrame(now, { kind, timestamp: now, capture_time: now - age, payload: new Uint8Array(size) }),
+  writeEvent({ value: [key, data] }) {
+    try {
+      machine.writeEvent(now, key, data, now);
+    } catch (error) {
+      recordEffect('refuse', error.code);
+    }
+  },
   endMatch: () => machine.endMatch(),
 };
 

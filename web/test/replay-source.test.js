@@ -44,6 +44,7 @@ function startReplay(t, indexes) {
   replay.source = new ReplaySource({ coordinators: ['http://coordinator'], match: 'final' }, {
     fetchToken: async () => '',
     countBytes() {},
+    addEvents() {},
     discardAudio() {},
     playAudio: ({ channels }) => replay.audioSeconds.push(channels[0][0] / SECOND),
     presentPicture: ({ timestamp }) => replay.seconds.push(timestamp / SECOND),

@@ -118,6 +118,9 @@ func (m *Movie) StartEpoch(config protocol.StreamConfig) error {
 // AddSample appends a sample, and returns its slot.
 func (m *Movie) AddSample(sample *Sample) (Slot, error) {
 	slot := Slot{Offset: m.size, Size: sample.Size, Kind: sample.Kind, audioTicks: m.timeline.endTicks}
+	if slot.IsOmitted = sample.Kind == protocol.EventFrame; slot.IsOmitted {
+		return slot, nil
+	}
 	timestamp, offset := m.advanceTime(sample.Timestamp), sample.PresentationOffset
 	if err := m.alignAudio(&slot, *sample, timestamp); err != nil || slot.IsOmitted {
 		return slot, err

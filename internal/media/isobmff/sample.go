@@ -34,6 +34,9 @@ func DescribeSample(name codec.Name, frame *protocol.Frame) Sample {
 		sample.Size = uint32(len(frame.Payload))
 		copy(sample.PacketPrefix[:], frame.Payload)
 		return sample
+	case protocol.EventFrame:
+		sample.Size = uint32(len(frame.Payload))
+		return sample
 	case protocol.Keyframe:
 		sample.FormatHash = hashFormat(name, frame.Payload)
 	}
@@ -52,7 +55,7 @@ var ErrNoStartCode = protocol.Errorf(protocol.CodeBadFrame,
 
 // CheckPayload returns an error if AppendSampleData cannot convert the payload of frame.
 func CheckPayload(name codec.Name, frame *protocol.Frame) error {
-	if name != codec.H264 || frame.Kind == protocol.Audio {
+	if name != codec.H264 || !frame.Kind.IsVideo() {
 		return nil
 	}
 	prefix, _, hasStartCode := bytes.Cut(frame.Payload, []byte{0, 0, 1})
@@ -65,7 +68,7 @@ func CheckPayload(name codec.Name, frame *protocol.Frame) error {
 // AppendSampleData appends a frame's payload as MP4 stores it: H.264 with lengths in place of start
 // codes, and AV1 without its temporal delimiter. Parameter sets stay, so they may change in a track.
 func AppendSampleData(buffer []byte, name codec.Name, frame *protocol.Frame) []byte {
-	if frame.Kind == protocol.Audio {
+	if !frame.Kind.IsVideo() {
 		return append(buffer, frame.Payload...)
 	}
 	for unit := range splitUnits(name, frame.Payload) {

@@ -2,6 +2,7 @@ package isobmff
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -54,19 +55,22 @@ type Segment struct {
 
 // SegmentLayout says where the parts of a Segment go.
 type SegmentLayout struct {
-	// Size is that of the segment. The data of the samples that it omits follows, up to BufferSize.
-	Size, BufferSize int
+	// Size is that of the segment. One box for each event follows, up to SizeWithEvents, and then the data of
+	// the other samples that the segment omits, up to BufferSize.
+	Size, SizeWithEvents, BufferSize int
 	// DataOffsets has the offset of each sample's data.
 	DataOffsets []uint32
 
 	header         []byte
 	silence        []byte
 	silenceOffsets []uint32
+	// eventHeaders has what precedes the data of each event, by the index of its sample.
+	eventHeaders map[int][]byte
 }
 
 // LayOut puts the video data before the audio data.
 func (s *Segment) LayOut() (layout *SegmentLayout, err error) {
-	layout = &SegmentLayout{DataOffsets: make([]uint32, len(s.Samples))}
+	layout = &SegmentLayout{DataOffsets: make([]uint32, len(s.Samples)), eventHeaders: map[int][]byte{}}
 	isPlaced := make([]bool, len(s.Samples))
 	placeSample := func(index int) {
 		layout.DataOffsets[index], isPlaced[index] = uint32(layout.BufferSize), true
@@ -83,6 +87,14 @@ func (s *Segment) LayOut() (layout *SegmentLayout, err error) {
 	layout.header, err = encodeFragmentHeader(s.FirstSequence, video, audio)
 	layout.Size = len(layout.header) + layout.BufferSize
 	for index := range s.Samples {
+		if sample := &s.Samples[index]; sample.Kind == protocol.EventFrame {
+			layout.eventHeaders[index] = encodeEventHeader(sample)
+			layout.BufferSize += eventHeaderSize
+			placeSample(index)
+		}
+	}
+	layout.SizeWithEvents = len(layout.header) + layout.BufferSize
+	for index := range s.Samples {
 		if !isPlaced[index] {
 			placeSample(index)
 		}
@@ -90,6 +102,16 @@ func (s *Segment) LayOut() (layout *SegmentLayout, err error) {
 	}
 	layout.BufferSize += len(layout.header)
 	return layout, err
+}
+
+const eventHeaderSize = boxHeaderSize + 8
+
+// encodeEventHeader returns an event's box without the payload:
+//
+//	size u32 | "tvev" | timestamp_us i64 | payload
+func encodeEventHeader(sample *Sample) []byte {
+	header := append(binary.BigEndian.AppendUint32(nil, eventHeaderSize+sample.Size), "tvev"...)
+	return binary.BigEndian.AppendUint64(header, uint64(sample.Timestamp.Microseconds()))
 }
 
 func (s *Segment) listVideo(placeSample func(index int)) trackRun {
@@ -193,6 +215,9 @@ func (l *SegmentLayout) NewBuffer() []byte {
 	copy(buffer, l.header)
 	for _, offset := range l.silenceOffsets {
 		copy(buffer[len(l.header)+int(offset):], l.silence)
+	}
+	for index, header := range l.eventHeaders {
+		copy(buffer[l.DataOffsets[index]-eventHeaderSize:], header)
 	}
 	return buffer
 }

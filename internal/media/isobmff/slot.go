@@ -22,7 +22,7 @@ type Slot struct {
 	packetTicks, silenceCount uint32
 	offsetTicks               int32
 	Kind                      protocol.FrameKind
-	// IsOmitted is true if the file lacks the frame's data, because earlier audio covers its time.
+	// IsOmitted is true if the file lacks the frame's data, because it is an event or earlier audio covers its time.
 	IsOmitted bool
 }
 

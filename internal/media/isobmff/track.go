@@ -29,7 +29,7 @@ const (
 
 // EstimateEnd returns when the last of frameCount consecutive frames ends, if it lasts as long as their mean.
 func EstimateEnd(firstTimestamp, lastTimestamp time.Duration, frameCount int) time.Duration {
-	if frameCount < 2 {
+	if frameCount < 2 || lastTimestamp == firstTimestamp { // events have the timestamp of a picture
 		return lastTimestamp + DefaultFrameDuration
 	}
 	return lastTimestamp + ((lastTimestamp - firstTimestamp) / time.Duration(frameCount-1)).Round(time.Microsecond)

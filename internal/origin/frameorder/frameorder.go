@@ -18,14 +18,19 @@ const maxRunCount = 2*protocol.MaxResendFrameCount + 2
 const (
 	videoTrack = iota
 	audioTrack
+	eventTrack
 	trackCount
 )
 
 func getTrack(frame *record.Outline) int {
-	if frame.Kind.IsVideo() {
+	switch frame.Kind {
+	case protocol.Audio:
+		return audioTrack
+	case protocol.EventFrame:
+		return eventTrack
+	default:
 		return videoTrack
 	}
-	return audioTrack
 }
 
 // span is the first and the last frame of one track in a run, or zero if the run has none.
@@ -107,8 +112,8 @@ func (h *History) checkNeighbors(index int, frame record.Outline) error {
 			return err
 		}
 		if track == videoTrack && frame.Reference > earlier.Sequence {
-			if _, isAudio := h.findRun(frame.Reference); isAudio {
-				return newAudioReferenceError(frame)
+			if _, isOtherTrack := h.findRun(frame.Reference); isOtherTrack {
+				return newTrackReferenceError(frame)
 			}
 		}
 	}
@@ -165,8 +170,8 @@ func newEarlyEndError(endSequence, sequence uint32) error {
 	return protocol.Errorf(protocol.CodeBadRequest, "End names frame %d, but the epoch already has frame %d", endSequence, sequence)
 }
 
-func newAudioReferenceError(frame record.Outline) error {
-	return protocol.Errorf(protocol.CodeBadFrame, "frame %d references frame %d, which is audio", frame.Sequence, frame.Reference)
+func newTrackReferenceError(frame record.Outline) error {
+	return protocol.Errorf(protocol.CodeBadFrame, "frame %d references frame %d, which is audio or an event", frame.Sequence, frame.Reference)
 }
 
 // checkOrder takes two frames of which earlier does not have the higher sequence. Either may be zero.
@@ -179,8 +184,10 @@ func checkOrder(earlier, later record.Outline) error {
 	case earlier == later || earlier.Sequence == 0 || later.Sequence == 0:
 	case earlier.Sequence == later.Sequence:
 		return NewConflictError(later.Sequence)
-	case earlier.Kind == protocol.Audio && later.Reference == earlier.Sequence:
-		return newAudioReferenceError(later)
+	case !earlier.Kind.IsVideo() && later.Reference == earlier.Sequence:
+		return newTrackReferenceError(later)
+	case earlier.Kind == protocol.EventFrame || later.Kind == protocol.EventFrame:
+		return checkEventOrder(earlier, later)
 	case later.Timestamp.Duration() < earlier.Timestamp.Duration()-protocol.MaxTrackSkew && getTrack(&earlier) != getTrack(&later):
 		return protocol.Errorf(protocol.CodeBadFrame,
 			"frame %d has timestamp %v, which is over %v before the other track's %v in frame %d",
@@ -194,4 +201,23 @@ func checkOrder(earlier, later record.Outline) error {
 			later.Sequence, later.Reference, earlier.Sequence, baseSequence)
 	}
 	return nil
+}
+
+// checkEventOrder is checkOrder for two frames of which one at least is an event.
+func checkEventOrder(earlier, later record.Outline) error {
+	isOrdered := later.Timestamp >= earlier.Timestamp
+	switch {
+	case earlier.Kind == protocol.Audio || later.Kind == protocol.Audio:
+		return nil
+	case later.Kind.IsVideo():
+		isOrdered = later.Timestamp > earlier.Timestamp
+	case later.Sequence == earlier.Sequence+1:
+		isOrdered = later.Timestamp == earlier.Timestamp
+	}
+	if isOrdered {
+		return nil
+	}
+	return protocol.Errorf(protocol.CodeBadFrame,
+		"%v frame %d has timestamp %v, and %v frame %d has %v; an event frame has the timestamp of the latest earlier video frame",
+		earlier.Kind, earlier.Sequence, earlier.Timestamp.Duration(), later.Kind, later.Sequence, later.Timestamp.Duration())
 }

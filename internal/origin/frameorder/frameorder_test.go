@@ -83,3 +83,23 @@ func TestOneInvalidFrameAmongAudioIsDetectedInAnyOrder(t *testing.T) {
 		}
 	})
 }
+
+func TestEventHasTheTimestampOfItsPictureInAnyOrder(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		frames := drawEpoch(t, append(slices.Clone(videoKinds), protocol.EventFrame))
+		for index := range frames {
+			if frames[index].Kind == protocol.EventFrame {
+				frames[index].Timestamp = frames[index-1].Timestamp
+			}
+		}
+		if err := addInRandomOrder(t, slices.Repeat(frames, 2)); err != nil {
+			t.Fatal(err)
+		}
+		if frame := &frames[rapid.IntRange(1, len(frames)-1).Draw(t, "index")]; frame.Kind == protocol.EventFrame {
+			frame.Timestamp += rapid.SampledFrom([]protocol.Microseconds{-1, 1}).Draw(t, "error")
+			if addInRandomOrder(t, frames) == nil {
+				t.Fatalf("%+v was accepted in %+v", *frame, frames)
+			}
+		}
+	})
+}

@@ -21,7 +21,7 @@ type fileWriter struct {
 	writer *media.Writer
 }
 
-func (*fileWriter) acceptsAudio() bool { return false }
+func (*fileWriter) acceptsKind(protocol.FrameKind) bool { return false }
 
 func (f *fileWriter) writeConfig(config protocol.StreamConfig) (err error) {
 	if f.writer == nil {

@@ -21,6 +21,8 @@ type fragment struct {
 	// The capacity of content also holds the data of the frames that the segment omits.
 	content                  []byte
 	dataOffsets, sampleSizes []uint32
+	// eventsSize is the size of the event boxes that follow content.
+	eventsSize int
 }
 
 func (f *fragment) getMemorySize() int64 { return int64(cap(f.content) + 8*len(f.dataOffsets)) }
@@ -102,6 +104,7 @@ func (p *plan) packageSegment(
 	defer release()
 	name := codec.FindName(epoch.Descriptor.Config.Codec)
 	packaged := &fragment{content: layout.NewBuffer()[:layout.Size], dataOffsets: layout.DataOffsets}
+	packaged.eventsSize = layout.SizeWithEvents - layout.Size
 	for index, sample := range described.Samples {
 		if len(batch) == 0 {
 			next := protocol.FrameID{Epoch: segment.Epoch, Sequence: segment.First + uint32(index)}

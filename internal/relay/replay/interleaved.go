@@ -27,6 +27,9 @@ func scanSamples(samples []isobmff.Sample, start time.Duration) interleavedScan 
 	var beforeVideo interleavedScan
 	firstVideoTimestamp, lastVideoTimestamp, lastTimestamp, lastPresentation := start, start, start, start
 	for index, sample := range samples {
+		if sample.Kind == protocol.EventFrame { // its timestamp lags while only the video pauses
+			sample.Timestamp = lastTimestamp
+		}
 		elapsed := sample.Timestamp - start
 		split := interleavedScan{splitCount: uint32(index), end: sample.Timestamp, nextStart: sample.Timestamp}
 		if index > 0 && (elapsed > hls.MaxSegmentDuration || index == hls.MaxInterleavedFrameCount) {

@@ -117,3 +117,28 @@ func TestFileEndsWhenAnyTrackReachesTheEndOfItsRange(t *testing.T) {
 		}
 	}
 }
+
+func TestSegmentsOfAMatchWithEventsStartWithAPicture(t *testing.T) {
+	for seed := range uint64(60) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		var frames irregularFrames
+		for _, frame := range newIrregularFrames(random, 700) {
+			event := protocol.FrameHeader{Kind: protocol.EventFrame, Timestamp: frame.Timestamp}
+			frames = append(append(frames, frame), slices.Repeat(irregularFrames{event}, random.IntN(4))...)
+		}
+		final := frames.buildListing(len(frames), endMatch)
+		_, finalEntries := splitPlaylist(t, final)
+		for count := 1; count <= len(frames); count += 1 + random.IntN(50) {
+			if _, entries := splitPlaylist(t, frames.buildListing(count, interruptMatch)); !strings.HasPrefix(finalEntries, entries) {
+				t.Fatalf("seed %d: the playlist of %d frames is no prefix of the final one:\n%s", seed, count, entries)
+			}
+		}
+		nextSequence := uint32(1)
+		for _, segment := range final.settled {
+			if segment.First != nextSequence || !frames[segment.First-1].Kind.IsVideo() || frames[segment.Last-1].Timestamp >= segment.End.Duration() {
+				t.Fatalf("seed %d: %+v follows frame %d", seed, segment, nextSequence-1)
+			}
+			nextSequence = segment.Last + 1
+		}
+	}
+}

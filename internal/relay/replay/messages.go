@@ -7,8 +7,6 @@ import (
 	"math"
 	"net/http"
 	"net/url"
-	"slices"
-	"strings"
 	"time"
 
 	"tuvalo.example/spectator/protocol"
@@ -41,8 +39,8 @@ func parseInterval(query url.Values) (interval, error) {
 
 // sink consumes a replay.
 type sink interface {
-	// acceptsAudio reports whether writeFrame takes audio frames.
-	acceptsAudio() bool
+	// acceptsKind reports whether writeFrame takes the frames of kind, which is not video.
+	acceptsKind(kind protocol.FrameKind) bool
 	writeConfig(config protocol.StreamConfig) error
 	writeFrame(frame *protocol.Frame) error
 	writeGap(gap protocol.ReplayGap) error
@@ -54,7 +52,7 @@ type messageWriter struct {
 	buffer     []byte
 	frameCount int
 	// The client declares these.
-	hasAudio, acceptsReordering bool
+	hasAudio, hasEvents, acceptsReordering bool
 }
 
 func newMessageWriter(w http.ResponseWriter, query url.Values) (*messageWriter, error) {
@@ -63,14 +61,17 @@ func newMessageWriter(w http.ResponseWriter, query url.Values) (*messageWriter, 
 		return nil, protocol.Errorf(protocol.CodeBadRequest,
 			"%s %.40q must be true or false", protocol.ReorderingParameter, reordering)
 	}
-	tracks := strings.Split(query.Get(protocol.TracksParameter), ",")
+	tracks := query.Get(protocol.TracksParameter)
 	return &messageWriter{
 		output:   bufio.NewWriterSize(w, outputBufferSize),
-		hasAudio: slices.Contains(tracks, string(protocol.TrackAudio)), acceptsReordering: reordering == "true",
+		hasAudio: protocol.DeclaresTrack(tracks, protocol.TrackAudio), hasEvents: protocol.DeclaresTrack(tracks, protocol.TrackEvents),
+		acceptsReordering: reordering == "true",
 	}, nil
 }
 
-func (m *messageWriter) acceptsAudio() bool { return m.hasAudio }
+func (m *messageWriter) acceptsKind(kind protocol.FrameKind) bool {
+	return kind == protocol.Audio && m.hasAudio || kind == protocol.EventFrame && m.hasEvents
+}
 
 func (m *messageWriter) writeMessage(message protocol.Message) error {
 	m.buffer = protocol.AppendPrefixed(m.buffer[:0], message)

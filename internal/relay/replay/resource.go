@@ -117,11 +117,15 @@ func (e *exchange) serveSegment(name string) error {
 		return err
 	}
 	defer release()
+	content := loaded.content
+	if loaded.eventsSize > 0 && protocol.DeclaresTrack(e.request.URL.Query().Get(protocol.TracksParameter), protocol.TrackEvents) {
+		content, entityTag = content[:len(content)+loaded.eventsSize], entityTag+"-events"
+	}
 	e.setImmutableHeaders(entityTag)
 	if header := e.request.Header; header.Get("Range") == "" && header.Get("If-None-Match") == "" {
-		e.writeBody(loaded.content) // ServeContent would copy it in small pieces
+		e.writeBody(content) // ServeContent would copy it in small pieces
 	} else {
-		http.ServeContent(e.writer, e.request, "", time.Time{}, bytes.NewReader(loaded.content))
+		http.ServeContent(e.writer, e.request, "", time.Time{}, bytes.NewReader(content))
 	}
 	return nil
 }

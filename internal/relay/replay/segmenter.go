@@ -203,9 +203,20 @@ func (r *runCutter) splitThrough(last uint32, maxTimestamp time.Duration) {
 			r.getTimestamp(r.epoch, next+1)-timestamp > hls.MaxSegmentDuration {
 			r.cutBefore(next+1, timestamp+isobmff.DefaultFrameDuration, r.getTimestamp(r.epoch, next+1))
 		} else {
-			r.cutBefore(next, timestamp, timestamp)
+			r.cutBefore(r.findPicture(next, timestamp), timestamp, timestamp)
 		}
 	}
+}
+
+// findPicture returns the video frame after first that has the timestamp of the frame sequence, which may be
+// an event. It returns sequence if there is none.
+func (r *runCutter) findPicture(sequence uint32, timestamp time.Duration) uint32 {
+	if timestamp == r.start || r.getTimestamp(r.epoch, sequence-1) < timestamp {
+		return sequence
+	}
+	return r.first + uint32(sort.Search(int(sequence-r.first), func(offset int) bool {
+		return r.getTimestamp(r.epoch, r.first+uint32(offset)) >= timestamp
+	}))
 }
 
 // addLosses lists the lost frames among absent as segments without a duration.

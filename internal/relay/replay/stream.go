@@ -141,7 +141,7 @@ func (s *epochStream) writeFrame(stored *record.Record) error {
 	s.nextSequence = frame.Sequence + 1
 	if isBeyondRange {
 		return s.endTrack(&frame.FrameHeader)
-	} else if frame.Kind == protocol.Audio && !s.output.acceptsAudio() {
+	} else if !frame.Kind.IsVideo() && !s.output.acceptsKind(frame.Kind) {
 		return nil
 	}
 	if s.cursor.Epoch == 0 {
@@ -156,7 +156,7 @@ func (s *epochStream) writeFrame(stored *record.Record) error {
 // canContinueWith reports whether frame is decodable and may have been acknowledged.
 func (s *epochStream) canContinueWith(frame *protocol.FrameHeader) bool {
 	isAfterGap := frame.Sequence > s.nextSequence
-	if frame.Kind == protocol.Audio { // a gap covers all tracks, so it lasts until the video continues
+	if !frame.Kind.IsVideo() { // a gap covers all tracks, so it lasts until the video continues
 		return !isAfterGap && s.cursor.Epoch != 0
 	}
 	// After frames that were never saved, origins acknowledge none before a keyframe.
@@ -168,7 +168,7 @@ func (s *epochStream) canContinueWith(frame *protocol.FrameHeader) bool {
 func (s *epochStream) endTrack(frame *protocol.FrameHeader) error {
 	s.isVideoComplete = s.isVideoComplete || frame.Kind.IsVideo()
 	s.isAudioComplete = s.isAudioComplete || frame.Kind == protocol.Audio ||
-		!s.output.acceptsAudio() || !s.epoch.Descriptor.Config.HasAudio() || s.cursor.Epoch == 0
+		!s.output.acceptsKind(protocol.Audio) || !s.epoch.Descriptor.Config.HasAudio() || s.cursor.Epoch == 0
 	if s.isVideoComplete && s.isAudioComplete || frame.Timestamp-protocol.MaxTrackSkew >= s.plan.requested.to {
 		return errRangeComplete
 	}

@@ -120,7 +120,7 @@ func (u *Upstream) ensureLink(now time.Duration, origin string, candidates []pro
 		u.seed++
 		l = &link{upstream: u, origin: origin}
 		l.session = subscription.New(subscription.Config{
-			Timing: subscription.RelayTiming, Audio: true, AcceptsReordering: true,
+			Timing: subscription.RelayTiming, Audio: true, Events: true, AcceptsReordering: true,
 			SourceIsOrigin: origin != "", Waits: true, Undelayed: u.IsUndelayed, Seed: u.seed,
 		}, u.transport, l)
 	}

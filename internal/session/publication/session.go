@@ -59,6 +59,7 @@ type Session struct {
 	cursor         protocol.Cursor  // the position after it in each track
 	newestKeyframe keyframeTarget
 	buffer         resendBuffer
+	events         eventState
 	savedThrough   uint32
 	// takenThrough is the sequence up to which the active origin needs no frame. It does not
 	// know of the frames that its predecessor saved after the move.
@@ -113,6 +114,13 @@ func (s *Session) WriteFrame(now time.Duration, frame protocol.Frame) (protocol.
 	if err := s.validateFrame(&frame); err != nil {
 		return protocol.FrameHeader{}, err
 	}
+	s.appendFrame(now, frame)
+	s.repeatEvents(now, frame.Kind)
+	s.Tick(now)
+	return frame.FrameHeader, nil
+}
+
+func (s *Session) appendFrame(now time.Duration, frame protocol.Frame) {
 	s.updateReachedTime(now)
 	s.newest = frame.FrameID
 	s.cursor.Advance(&frame.FrameHeader)
@@ -126,8 +134,6 @@ func (s *Session) WriteFrame(now time.Duration, frame protocol.Frame) (protocol.
 	} else {
 		s.buffer.trim(now, s.savedThrough)
 	}
-	s.Tick(now)
-	return frame.FrameHeader, nil
 }
 
 func (s *Session) validateFrame(frame *protocol.Frame) error {
@@ -144,6 +150,8 @@ func (s *Session) validateFrame(frame *protocol.Frame) error {
 		problem = fmt.Sprintf("has %d bytes; expected 1 to %d", len(frame.Payload), maxSize)
 	case !frame.Kind.IsValid():
 		problem = fmt.Sprintf("has unknown kind %d", uint8(frame.Kind))
+	case frame.Kind == protocol.EventFrame:
+		problem = "is an event, which only WriteEvent takes"
 	case frame.PresentationOffset.Abs() > protocol.MaxPresentationOffset,
 		frame.Kind == protocol.Audio && frame.PresentationOffset != 0:
 		problem = fmt.Sprintf("of kind %v cannot have presentation offset %v", frame.Kind, frame.PresentationOffset)

@@ -41,8 +41,8 @@ type Config struct {
 	// Timing is ViewerTiming or RelayTiming.
 	Timing        *Timing
 	BaseLayerOnly bool
-	// Audio subscribes to the audio track too.
-	Audio bool
+	// Audio and Events subscribe to those tracks too.
+	Audio, Events bool
 	// AcceptsReordering is that of protocol.Subscribe.
 	AcceptsReordering bool
 	// Undelayed is that of protocol.Subscribe.
@@ -194,10 +194,7 @@ func (s *Session) HandleOpen(now time.Duration, id transport.ConnectionID) {
 	subscribe := protocol.Subscribe{
 		Match: s.match, Token: s.token, Route: s.route, BaseLayerOnly: s.config.BaseLayerOnly,
 		AcceptsReordering: s.config.AcceptsReordering, FeedLimit: s.feedLimit, Undelayed: s.config.Undelayed,
-		ClientTime: protocol.ToMicroseconds(now),
-	}
-	if s.config.Audio {
-		subscribe.Tracks = []protocol.Track{protocol.TrackVideo, protocol.TrackAudio}
+		Tracks: protocol.ListTracks(s.config.Audio, s.config.Events), ClientTime: protocol.ToMicroseconds(now),
 	}
 	switch {
 	case s.current == nil:

@@ -116,7 +116,7 @@ func (s *session) subscribe(now time.Duration, config *ListenerConfig, request *
 	s.lastFrameAge, s.subscriber = protocol.MaxFrameAge, new(scheduler.Subscriber)
 	s.subscriber.Init(now, scheduler.Options{
 		Cursor: request.Cursor, Relay: s.kind == Relays, BaseLayerOnly: request.BaseLayerOnly, Drops: &s.drops,
-		Audio: s.takesAudio, HandshakeRoundTrip: roundTrip,
+		Audio: s.takesAudio, Events: slices.Contains(request.Tracks, protocol.TrackEvents), HandshakeRoundTrip: roundTrip,
 	})
 	s.subscriber.SetPreviousRate(request.LinkKbps)
 	if request.Paused {

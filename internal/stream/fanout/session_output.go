@@ -76,7 +76,7 @@ func (s *session) writeFrames(now time.Duration, snapshot *ring.Snapshot) error 
 			s.nextSendTime = s.subscriber.WakeTime()
 			break
 		}
-		isAudio := !send.Frame.Kind.IsVideo()
+		isAudio := send.Frame.Kind == protocol.Audio
 		if !isAudio || send.Config != nil || len(w.audio)+len(send.Data) > maxAudioRecordSize {
 			s.writeAudioRecord(now)
 		}
@@ -95,7 +95,7 @@ func (s *session) writeFrames(now time.Duration, snapshot *ring.Snapshot) error 
 			s.writeMessage(&w.deadline)
 		}
 		s.socket.WritePlaintext(send.Data)
-		if send.Complete {
+		if send.Complete && send.Frame.Kind.IsVideo() {
 			s.recordFrameEnd(now, send.Frame.Deadline())
 			if (uint64(send.Frame.Sequence)+s.id)%frameAgeSampleInterval == 0 {
 				s.engine.viewingMetrics.frameAges[s.class].Observe(max(now-send.Frame.CaptureTime, 0).Seconds())

@@ -30,7 +30,7 @@ type streamChange uint32
 const (
 	frameAppended streamChange = 1 << iota
 	statusChanged
-	// audioAppended runs only child relays. A viewer's audio leaves with its next frame or instead of a heartbeat.
+	// audioAppended runs only child relays. A viewer's audio and events leave with its next frame or instead of a heartbeat.
 	audioAppended
 )
 

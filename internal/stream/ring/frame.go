@@ -45,6 +45,8 @@ type Frame struct {
 	T0Offset int64
 	// HoleCount is Snapshot.HoleCount once the frame is appended.
 	HoleCount int64
+	// RepeatedSequence is protocol.TimedEvent.PreviousSequence in an event frame.
+	RepeatedSequence uint32
 }
 
 func newFrame(now time.Duration, source *protocol.Frame, config *protocol.StreamConfig, baseSize float64) *Frame {

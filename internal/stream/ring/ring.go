@@ -36,7 +36,7 @@ type Track struct {
 type Snapshot struct {
 	// Track is the video. The statistics describe it alone, except for AudioByteRate.
 	Track
-	Audio Track
+	Audio, Events Track
 	// AudioByteRate is the audio's recent mean in message bytes per second.
 	AudioByteRate float64
 	// Newest is the last frame appended to any track, even if it was evicted.
@@ -136,10 +136,14 @@ func (r *Ring) Append(now time.Duration, source *protocol.Frame) bool {
 	}
 	next.Newest, frame.HoleCount = source.FrameID, next.HoleCount
 	track := &next.Track
-	if frame.Kind.IsVideo() {
-		r.recordVideoFrame(&next, frame, len(source.Payload))
-	} else {
+	switch frame.Kind {
+	case protocol.Audio:
 		track, next.AudioByteRate = &next.Audio, r.audioStatistics.addFrame(frame)
+	case protocol.EventFrame:
+		event, _ := protocol.ParseEvent(source) // protocol.ParseChunk has validated it
+		track, frame.RepeatedSequence = &next.Events, event.PreviousSequence
+	default:
+		r.recordVideoFrame(&next, frame, len(source.Payload))
 	}
 	r.resize(len(frame.Wire))
 	r.evictFrames(now, &next, track, 0)
@@ -168,10 +172,14 @@ func (r *Ring) Expire(now time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	next := *r.Snapshot()
-	r.evictFrames(now, &next, &next.Track, 1)
-	r.evictFrames(now, &next, &next.Audio, 1)
-	if next.FirstIndex != r.Snapshot().FirstIndex || next.Audio.FirstIndex != r.Snapshot().Audio.FirstIndex {
-		next.Frames, next.Audio.Frames = slices.Concat(next.Frames), slices.Concat(next.Audio.Frames)
+	hasEvicted := false
+	for _, track := range [...]*Track{&next.Track, &next.Audio, &next.Events} {
+		firstIndex := track.FirstIndex
+		if r.evictFrames(now, &next, track, 1); track.FirstIndex != firstIndex {
+			track.Frames, hasEvicted = slices.Concat(track.Frames), true
+		}
+	}
+	if hasEvicted {
 		r.snapshot.Store(new(next))
 	}
 }
@@ -183,7 +191,7 @@ func (r *Ring) Close() {
 }
 
 // evictFrames removes the oldest frames of a track of next until the bounds hold. The byte
-// bounds spare the last exemptCount, and the audio that is not older than the oldest video frame.
+// bounds spare the last exemptCount, and the audio and events that are not older than the oldest video frame.
 func (r *Ring) evictFrames(now time.Duration, next *Snapshot, track *Track, exemptCount int) {
 	for len(track.Frames) > 0 {
 		oldest := track.Frames[0]

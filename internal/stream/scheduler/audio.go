@@ -69,7 +69,7 @@ func (s *Subscriber) followsVideo(now time.Duration, frame, video *ring.Frame) b
 		return frame.Compare(video.FrameID) > 0
 	}
 	// A new viewer's audio starts at its cached keyframe only if that arrives.
-	isCached := s.cursor.GetNewest().Epoch == 0 && video.CaptureTime < s.startTime
+	isCached := max(s.cursor.Epoch, s.cursor.Audio.Epoch) == 0 && video.CaptureTime < s.startTime
 	// A fast viewer is owed every frame, so its backlog leaves in the order of the deadlines.
 	isBacklog := s.mayBeFast() && !s.isJoining() &&
 		now-frame.CaptureTime > maxLiveAudioAge && frame.CaptureTime > video.CaptureTime

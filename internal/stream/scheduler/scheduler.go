@@ -27,8 +27,8 @@ type Options struct {
 	Relay bool
 	// BaseLayerOnly excludes T1 frames.
 	BaseLayerOnly bool
-	// Audio adds the audio track.
-	Audio bool
+	// Audio and Events add those tracks.
+	Audio, Events bool
 	// WriteInterval is how long the driver may hold frames to save packets, at most
 	// 200 ms. Acknowledgements are spaced to match.
 	WriteInterval time.Duration
@@ -96,6 +96,7 @@ type Subscriber struct {
 	meanRate float64
 	history  deliveryHistory
 	drops    *DropCounts
+	events   eventSelector
 }
 
 // Init starts a connection. Send InitialAckInterval in its Accept message.
@@ -106,6 +107,7 @@ func (s *Subscriber) Init(now time.Duration, options Options) {
 		history:   deliveryHistory{windowStart: now, shedTime: distantPast},
 		transport: transportEstimate{overflowTime: distantPast, restartTime: distantPast},
 		audio:     audioSelector{isEnabled: options.Audio},
+		events:    eventSelector{isEnabled: options.Events},
 		link:      newEstimator(options.HandshakeRoundTrip),
 	}
 	s.Resume(now, options.Cursor)
@@ -120,6 +122,10 @@ func (s *Subscriber) Resume(now time.Duration, cursor protocol.Cursor) {
 	if cursor.Audio.Compare(s.cursor.Audio.FrameID) < 0 && s.link.sentBytes > 0 {
 		cursor.Audio = s.cursor.Audio // the later frames were already sent
 	}
+	if cursor.Event.Compare(s.cursor.Event) < 0 && s.link.sentBytes > 0 {
+		cursor.Event = s.cursor.Event
+	}
+	s.cursor.Event, s.events = cursor.Event, eventSelector{isEnabled: s.events.isEnabled}
 	s.cursor.Audio, s.audio.index, s.audio.wakeTime = cursor.Audio, 0, Never
 	s.audio.firstPicture = protocol.Cursor{}
 	if cursor.Compare(s.cursor.FrameID) >= 0 || s.link.sentBytes == 0 {
@@ -158,7 +164,14 @@ func (s *Subscriber) Next(now time.Duration, snapshot *ring.Snapshot) (send Send
 		s.wakeTime = s.getExpiryTime(frame)
 		ok = !s.isKeyframeDue(now, snapshot) && s.canSendChunk(now, frame)
 	}
-	if audio := s.selectAudioFrame(now, snapshot, frame); audio != nil {
+	audio := s.selectAudioFrame(now, snapshot, frame)
+	if event := s.selectEventFrame(snapshot, frame, audio); event != nil {
+		s.events.index++
+		send = s.sendChunk(now, event, 0)
+		send.NeedsDeadline = false
+		return send, true
+	}
+	if audio != nil {
 		if send, isSent := s.sendAudioFrame(now, audio, ok); isSent || !s.mayOvertakeAudio() {
 			return send, isSent
 		}
@@ -197,7 +210,8 @@ func (s *Subscriber) WakeTime() time.Duration { return min(s.wakeTime, s.audio.w
 // it is false after Next, the subscriber waits for its link: read its
 // acknowledgements promptly.
 func (s *Subscriber) IsCaughtUp(snapshot *ring.Snapshot) bool {
-	return s.hasPassedVideo(snapshot) && (!s.audio.isEnabled || hasPassed(s.audio.index, &snapshot.Audio))
+	return s.hasPassedVideo(snapshot) && (!s.audio.isEnabled || hasPassed(s.audio.index, &snapshot.Audio)) &&
+		(snapshot.Events.EndIndex() == 0 || !s.events.isEnabled || hasPassed(s.events.index, &snapshot.Events))
 }
 
 func (s *Subscriber) hasPassedVideo(snapshot *ring.Snapshot) bool {

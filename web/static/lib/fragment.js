@@ -2,6 +2,7 @@
 
 import { OPUS_SAMPLE_RATE } from './opus.js';
 import { FrameKind, SECOND, TuvaloError } from './protocol.js';
+import { parseEvent } from './timed-event.js';
 
 /** @import {Bytes, Frame, StreamConfig} from './protocol.js' */
 
@@ -69,7 +70,8 @@ function restorePayload(sample, codec) {
 
 /**
  * With sound, the sequences of each track increase but are not the archive's.
- * @param {ArrayBuffer} buffer @param {StreamConfig} config @returns {{video: Frame[], audio: Frame[]}}
+ * @param {ArrayBuffer} buffer @param {StreamConfig} config
+ * @returns {{video: Frame[], audio: Frame[], events: import('./timed-event.js').TimedEvent[]}}
  */
 export function parseFragment(buffer, { epoch, codec, audio: track }) {
   try {
@@ -86,8 +88,10 @@ export function parseFragment(buffer, { epoch, codec, audio: track }) {
     const timescale = track && track.codec !== 'opus' ? track.sample_rate : OPUS_SAMPLE_RATE;
     const audio = readSamples(fragment, AUDIO_TRACK_ID).map(({ time, data }, index) => (
       { ...header, sequence: firstSequence + index, kind: FrameKind.AUDIO, timestamp: Math.round(time * SECOND / timescale), payload: data.slice() }));
-    if (video.length + audio.length === 0) throw new RangeError('no samples');
-    return { video, audio };
+    const events = [...listBoxes(new DataView(buffer), 'tvev')].map((box) => parseEvent(
+      { epoch, timestamp: Number(box.getBigInt64(0)), payload: new Uint8Array(buffer, box.byteOffset + 8, box.byteLength - 8) }));
+    if (video.length + audio.length + events.length === 0) throw new RangeError('no samples');
+    return { video, audio, events };
   } catch (cause) {
     throw new TuvaloError('unavailable', `a segment of ${buffer.byteLength} bytes is not a valid fragment: ${cause}`);
   }

@@ -1,5 +1,5 @@
 import { KeyframeBudget } from './keyframe-budget.js';
-import { FrameKind, MAX_FRAME_AGE, MILLISECOND, compareFrameIDs } from './protocol.js';
+import { FrameKind, MAX_FRAME_AGE, MILLISECOND, compareFrameIDs, isVideo } from './protocol.js';
 
 /** @import {Frame, FrameID, StreamConfig} from './protocol.js' */
 
@@ -35,7 +35,7 @@ export class KeyframeLimiter {
 
   /** @param {number} now @param {Frame} frame */
   observeFrame(now, { kind, epoch, sequence, payload, timestamp, capture_time: captureTime }) {
-    if (kind === FrameKind.AUDIO) return;
+    if (!isVideo(kind)) return;
     this.#pending ||= timestamp - this.#latest.timestamp >= MAX_PAUSE;
     this.#latest = { timestamp, observedAt: now };
     if (kind === FrameKind.KEYFRAME) {

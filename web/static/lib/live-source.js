@@ -4,8 +4,9 @@ import { Driver } from './driver.js';
 import { SimulatedLink } from './link.js';
 import { LivePlayout } from './live-playout.js';
 import { MAX_PICTURE_GAP } from './playback-monitor.js';
-import { FrameAssembler, FrameKind, MAX_FRAME_AGE, SECOND, toTuvaloError } from './protocol.js';
+import { FrameAssembler, FrameKind, MAX_FRAME_AGE, SECOND, isVideo, toTuvaloError } from './protocol.js';
 import { Subscription } from './subscription.js';
+import { parseEvent } from './timed-event.js';
 
 /**
  * @import {Chunk, Endpoint, FrameHeader, Message, StreamConfig, TuvaloError} from './protocol.js'
@@ -73,7 +74,7 @@ export class LiveSource {
       handleControl: (message) => this.#handleControl(message),
       requestTicket: () => this.#fetchTicket(),
       handleFinish: (error) => this.#finish(error),
-    }, { ...options, audio: true, acceptsReordering: true });
+    }, { ...options, audio: true, events: true, acceptsReordering: true });
     this.#driver.start(this.#subscription);
     this.#fetchTicket();
   }
@@ -161,9 +162,10 @@ export class LiveSource {
     const frame = this.#assembler.addChunk(chunk);
     this.#setWaitState(undefined);
     this.#output.countBytes(chunk.data.length);
-    if (frame?.kind === FrameKind.AUDIO) {
+    if (frame && !isVideo(frame.kind)) {
       markConsumed(readClock());
-      this.#playout.addAudioFrame(readClock(), frame, config);
+      if (frame.kind === FrameKind.EVENT) this.#output.addEvents([parseEvent(frame)]);
+      else this.#playout.addAudioFrame(readClock(), frame, config);
       return;
     }
     const queueFrame = frame && this.#playout.scheduleVideoFrame(readClock(), frame, config, this.#subscription.level !== 'full');

@@ -40,6 +40,7 @@
  * @property {() => Promise<string>} fetchToken
  * @property {(size: number) => void} countBytes
  * @property {(picture: VideoFrame, header: FrameHeader) => void} presentPicture Takes ownership of `picture`.
+ * @property {(events: import('./timed-event.js').TimedEvent[]) => void} addEvents Takes them in order, with their repeats.
  * @property {(block: AudioBlock) => void} playAudio
  * @property {() => void} discardAudio Silences the blocks that have yet to be heard.
  * @property {() => Promise<void>} waitForPage Resolves once the page can take another picture, or is blocked.
@@ -56,7 +57,8 @@
  * @property {number | undefined} delayMs Live only: an upper bound of the time since capture.
  *
  * @typedef {{statechange: {state: PlayerState}, statistics: PlayerStatistics, frame: PresentedFrame, seek: {seconds: number},
- *   action: {action: import('./messages.js').Action, seconds: number}, volumechange: null, ended: null, error: TuvaloError}} PlayerEvents
+ *   action: {action: import('./messages.js').Action, seconds: number}, volumechange: null, ended: null, error: TuvaloError,
+ *   timedevent: {key: string, data: string, seconds: number}}} PlayerEvents
  */
 
 /**

@@ -2,6 +2,7 @@
 // acknowledgements nor failover, and transfers the pictures to the page.
 
 import { ClockEstimator, readClock } from './clock.js';
+import { EventTimeline } from './event-timeline.js';
 import { LiveSource } from './live-source.js';
 import { TuvaloError, toTuvaloError } from './protocol.js';
 import { ReplaySource } from './replay-source.js';
@@ -9,6 +10,7 @@ import { ReplaySource } from './replay-source.js';
 /**
  * @import {FrameHeader} from './protocol.js'
  * @import {Source} from './player-types.js'
+ * @import {TimedEvent} from './timed-event.js'
  */
 
 const STATUS_INTERVAL_MS = 250;
@@ -26,14 +28,31 @@ let seekTimestamp;
 /** The page's clock has another origin, and `performance.timeOrigin` does not relate the two after a suspend. */
 const pageClock = new ClockEstimator();
 let inFlightCount = 0;
-/** The pictures that wait for the page. @type {{picture: VideoFrame, header: FrameHeader, queuedAt: number, seekTimestamp?: number}[]} */
+/**
+ * The pictures that wait for the page.
+ * @type {{picture: VideoFrame, header: FrameHeader, events: TimedEvent[], queuedAt: number, seekTimestamp?: number}[]}
+ */
 const pendingPictures = [];
+let eventTimeline = new EventTimeline();
 let isPageBlocked = false;
 let notifyPageReady = () => {};
+
+function sendOverdueEvents(hasEnded = false) {
+  if (pendingPictures.length > 0) return; // their events are earlier
+  const events = eventTimeline.takeOverdue(readClock(), { isLive: source instanceof LiveSource, hasEnded });
+  if (events.length > 0) postMessage({ type: 'events', events, seekTimestamp });
+}
+
+/** @param {TimedEvent[]} events */
+function addEvents(events) {
+  eventTimeline.addEvents(readClock(), events);
+  sendOverdueEvents();
+}
 
 function sendStatus() {
   const status = source?.getStatus();
   if (!status) return;
+  sendOverdueEvents(status.state === 'ended');
   reportedState = status.state;
   postMessage({ type: 'status', status, byteCount, sentAt: readClock() });
 }
@@ -41,16 +60,19 @@ function sendStatus() {
 function sendPendingPicture() {
   const pendingPicture = pendingPictures.shift();
   if (!pendingPicture) return;
-  const { picture, header: { epoch, sequence, kind, display, capture_time: captureTime } } = pendingPicture;
+  const { picture, events, header: { epoch, sequence, kind, display, capture_time: captureTime } } = pendingPicture;
   const sentAt = readClock();
   const capturedAt = pageClock.toServer(sentAt, captureTime);
   inFlightCount++;
-  const fields = { epoch, sequence, kind, display, capturedAt, sentAt, seekTimestamp: pendingPicture.seekTimestamp };
+  const fields = { epoch, sequence, kind, display, capturedAt, sentAt, events, seekTimestamp: pendingPicture.seekTimestamp };
   postMessage({ type: 'picture', picture, ...fields }, { transfer: [picture] });
 }
 
 function discardOlderPictures() {
-  for (const { picture } of pendingPictures.splice(0, pendingPictures.length - 1)) picture.close();
+  for (const { picture, events } of pendingPictures.splice(0, pendingPictures.length - 1).reverse()) {
+    picture.close();
+    pendingPictures[0].events.unshift(...events);
+  }
 }
 
 /** Lets the page draw every frame of a burst, such as the one after a failover. */
@@ -66,7 +88,8 @@ async function waitForPage() {
 
 /** @param {VideoFrame} picture @param {FrameHeader} header */
 function presentPicture(picture, header) {
-  pendingPictures.push({ picture, header, queuedAt: performance.now(), seekTimestamp });
+  const events = eventTimeline.takeForPicture(readClock(), picture.timestamp);
+  pendingPictures.push({ picture, header, events, queuedAt: performance.now(), seekTimestamp });
   if (isPageBlocked || performance.now() > pendingPictures[0].queuedAt + PAGE_TIMEOUT_MS) discardOlderPictures();
   if (inFlightCount < MAX_PICTURES_IN_FLIGHT) sendPendingPicture();
   if (source?.getStatus().state !== reportedState) sendStatus();
@@ -95,6 +118,7 @@ function fetchToken() {
 /** @param {TuvaloError} [error] */
 function finish(error) {
   while (pendingPictures.length > 0) sendPendingPicture();
+  sendOverdueEvents(!error);
   sendStatus();
   postMessage({ type: 'finish', code: error?.code, message: error?.message, hasPassedLoss: source?.hasPassedLoss });
 }
@@ -105,7 +129,7 @@ addEventListener('message', ({ data }) => {
       try {
         const SourceClass = data.options.replay ? ReplaySource : LiveSource;
         source = new SourceClass(data.options, {
-          fetchToken, presentPicture, playAudio, waitForPage, finish,
+          fetchToken, presentPicture, addEvents, playAudio, waitForPage, finish,
           discardAudio: () => postMessage({ type: 'discardAudio' }),
           countBytes: (size) => { byteCount += size; },
         });
@@ -120,6 +144,8 @@ addEventListener('message', ({ data }) => {
       break;
     case 'seek':
       seekTimestamp = data.timestamp;
+      eventTimeline = new EventTimeline();
+      for (const pendingPicture of pendingPictures) pendingPicture.events = [];
       source?.seek?.(data.timestamp, data.hasPassedLoss);
       break;
     case 'ack':

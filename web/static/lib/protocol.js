@@ -17,7 +17,7 @@ const MAX_SENT_MESSAGE_SIZE = MAX_MESSAGE_SIZE - 4;
 const PRESENTATION_OFFSET_FLAG = 0x80;
 const MAX_TIME = 2 ** 51;
 
-export const FrameKind = Object.freeze({ KEYFRAME: 0, T0: 1, T1: 2, AUDIO: 4 });
+export const FrameKind = Object.freeze({ KEYFRAME: 0, T0: 1, T1: 2, AUDIO: 4, EVENT: 5 });
 export const SourceState = Object.freeze({ HEALTHY: 0, CONNECTING: 1, STARVED: 2, DRAINING: 3 });
 
 /**
@@ -29,7 +29,8 @@ export const SourceState = Object.freeze({ HEALTHY: 0, CONNECTING: 1, STARVED: 2
  *   is absent. FrameDecoder adds the `display` of the frame's epoch.
  * @typedef {FrameHeader & {payload: Bytes}} Frame
  * @typedef {FrameHeader & {type: string, frame_size: number, offset: number, data: Bytes}} Chunk
- * @typedef {FrameID & {base_sequence: number, timestamp_us: number, audio?: FrameID & {timestamp_us: number}}} Cursor
+ * @typedef {FrameID & {base_sequence: number, timestamp_us: number, audio?: FrameID & {timestamp_us: number},
+ *   event?: FrameID}} Cursor
  * @typedef {{epoch: number, codec: string, width: number, height: number,
  *   bitrate_kbps?: number, keyframe_interval_ms?: number, color_space?: ColorSpace, display?: Display,
  *   reorder_depth?: number, audio?: AudioConfig}} StreamConfig
@@ -111,6 +112,11 @@ export function getPresentationTime(header) {
   return header.timestamp + (header.presentation_offset ?? 0);
 }
 
+/** @param {number} kind */
+export function isVideo(kind) {
+  return kind !== FrameKind.AUDIO && kind !== FrameKind.EVENT;
+}
+
 /** Whether a frame of `kind` depends on an earlier one. @param {number} kind */
 export function hasReference(kind) {
   return kind === FrameKind.T0 || kind === FrameKind.T1;
@@ -182,7 +188,7 @@ function validateChunk({ data, ...header }) {
   const hasValidIdentity = epoch > 0 && Math.min(timestamp, getPresentationTime(header)) >= 0;
   const hasValidReference = hasReference(kind) === (reference !== 0) && reference < sequence;
   const hasValidSize = frameSize <= MAX_FRAME_SIZE && offset + data.length <= frameSize;
-  const fitsKind = kind === FrameKind.AUDIO
+  const fitsKind = !isVideo(kind)
     ? data.length === frameSize && frameSize <= MAX_AUDIO_FRAME_SIZE && header.presentation_offset === undefined
     : kind <= FrameKind.T1 && header.presentation_offset !== 0;
   if (!hasValidIdentity || !hasValidReference || !hasValidSize || !fitsKind) {
@@ -211,7 +217,7 @@ export class FrameAssembler {
 
   /** Returns the frame if `chunk` completes it. @param {Chunk} chunk @returns {Frame | undefined} */
   addChunk(chunk) {
-    if (chunk.kind === FrameKind.AUDIO) return { ...chunk, payload: new Uint8Array(chunk.data) };
+    if (!isVideo(chunk.kind)) return { ...chunk, payload: new Uint8Array(chunk.data) };
     if (chunk.offset === 0) {
       this.#frame = { ...chunk, payload: new Uint8Array(chunk.frame_size) };
       this.#size = 0;
@@ -236,7 +242,7 @@ export const EMPTY_CURSOR = Object.freeze({ epoch: 0, sequence: 0, base_sequence
 
 /** Returns the latest epoch of any track, or 0 if there was no frame. @param {Cursor} cursor */
 export function getCursorEpoch(cursor) {
-  return Math.max(cursor.epoch, cursor.audio?.epoch ?? 0);
+  return Math.max(cursor.epoch, cursor.audio?.epoch ?? 0, cursor.event?.epoch ?? 0);
 }
 
 /**
@@ -244,15 +250,17 @@ export function getCursorEpoch(cursor) {
  * @param {Cursor} cursor @param {FrameHeader} header
  */
 export function canFollowCursor(cursor, header) {
+  if (header.kind === FrameKind.EVENT) return header.epoch >= getCursorEpoch(cursor) && compareFrameIDs(header, cursor.event ?? EMPTY_CURSOR) > 0;
   const position = header.kind === FrameKind.AUDIO ? cursor.audio : cursor;
   const isLater = !position?.epoch || (compareFrameIDs(header, position) > 0 && header.timestamp > position.timestamp_us);
   const isDecodable = !hasReference(header.kind) || (header.epoch === cursor.epoch && header.reference === cursor.base_sequence);
   return isLater && isDecodable && header.epoch >= getCursorEpoch(cursor);
 }
 
-/** @param {FrameHeader} header @param {Cursor} previous Its position in the other track stays. @returns {Cursor} */
+/** @param {FrameHeader} header @param {Cursor} previous Its positions in the other tracks stay. @returns {Cursor} */
 export function getCursorAfter({ epoch, sequence, kind, reference, timestamp }, previous = EMPTY_CURSOR) {
   const position = { epoch, sequence, timestamp_us: timestamp };
+  if (kind === FrameKind.EVENT) return { ...previous, event: { epoch, sequence } };
   if (kind === FrameKind.AUDIO) return { ...previous, audio: position };
   return { ...previous, ...position, base_sequence: kind === FrameKind.T1 ? reference : sequence };
 }

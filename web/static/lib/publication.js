@@ -2,15 +2,12 @@
 // internal/session/publication, as the session tests in web/ check.
 
 import { getBackoff } from './driver.js';
+import { FrameNumbering } from './frame-numbering.js';
 import { FrameSender } from './frame-sender.js';
-import { validateFrame } from './frame-validation.js';
 import { KeyframeLimiter } from './keyframe-limiter.js';
 import { ACTIVE_SILENCE_TIMEOUT, chooseOrigin, replaceLossyStandbys, updateSlowOrigins } from './origin-choice.js';
 import { CONNECTION_TIMEOUT, OriginLink, PUBLISHER_HEARTBEAT_INTERVAL, updateOriginLinks } from './origin-link.js';
-import {
-  EMPTY_CURSOR, FrameKind, MAX_FRAME_AGE, MILLISECOND, SECOND, SourceState, TuvaloError,
-  getCursorAfter, hasReference, parseMessage, toTuvaloError,
-} from './protocol.js';
+import { MAX_FRAME_AGE, MILLISECOND, SECOND, SourceState, TuvaloError, parseMessage, toTuvaloError } from './protocol.js';
 import { ResendBuffer } from './resend-buffer.js';
 import { SaveStatus } from './save-status.js';
 import { StallDetector } from './stall.js';
@@ -55,10 +52,7 @@ export class Publication {
   #links;
   /** @type {OriginLink | undefined} */
   #active;
-  /** The last frame written, and the position after it in each track. */
-  #newest;
-  #cursor = EMPTY_CURSOR;
-  #newestKeyframe = { sequence: 0, captureTime: 0, writtenAt: 0 };
+  #numbering;
   /** Of the latest activation. @type {FrameSender | undefined} */
   #sender;
   #buffer = new ResendBuffer();
@@ -86,12 +80,17 @@ export class Publication {
     this.#handler = handler;
     this.#keyframes = new KeyframeLimiter(config);
     this.#links = grant.origins.map((endpoint) => new OriginLink(endpoint, transport));
-    this.#newest = { epoch: grant.epoch, sequence: 0 };
+    this.#numbering = new FrameNumbering(grant, this.#config);
   }
 
   /** The bytes of video that wait for an uplink that is too slow. */
   get backlogSize() {
     return (this.#active && this.#sender?.getBacklogSize()) ?? 0;
+  }
+
+  /** The frames of all tracks. */
+  get frameCount() {
+    return this.#numbering.newest.sequence;
   }
 
   /** Why the connection to some origin is down, or "". */
@@ -104,19 +103,22 @@ export class Publication {
    * @param {number} now @param {Pick<Frame, 'kind' | 'timestamp' | 'capture_time' | 'payload'>} input
    */
   writeFrame(now, input) {
-    const frame = {
-      ...input, epoch: this.#newest.epoch, sequence: this.#newest.sequence + 1,
-      reference: hasReference(input.kind) ? this.#cursor.base_sequence : 0,
-      timestamp: input.timestamp + this.#grant.timestamp_base_us,
-    };
-    if (this.#ending || this.#finished) throw new TuvaloError('match_ended', `frame ${frame.sequence} was written after the end of the match`);
-    validateFrame(frame, this.#cursor, this.#config, this.#grant);
+    this.#appendFrames(now, () => this.#numbering.numberFrame(now, input));
+  }
+
+  /** Does the same for a timed event. @param {number} now @param {string} key @param {string} data @param {number} time */
+  writeEvent(now, key, data, time) {
+    this.#appendFrames(now, () => this.#numbering.numberEvent(now, key, data, time));
+  }
+
+  /** @param {number} now @param {() => Frame[]} createFrames */
+  #appendFrames(now, createFrames) {
+    if (this.#ending || this.#finished) throw new TuvaloError('match_ended', `frame ${this.frameCount + 1} was written after the end of the match`);
     this.#updateReachedTime(now);
-    this.#newest = { epoch: frame.epoch, sequence: frame.sequence };
-    this.#cursor = getCursorAfter(frame, this.#cursor);
-    if (frame.kind === FrameKind.KEYFRAME) this.#newestKeyframe = { sequence: frame.sequence, captureTime: frame.capture_time, writtenAt: now };
-    this.#keyframes.observeFrame(now, frame);
-    this.#buffer.append(frame);
+    for (const frame of createFrames()) {
+      this.#keyframes.observeFrame(now, frame);
+      this.#buffer.append(frame);
+    }
     this.#buffer.trim(now, Math.min(this.#savedThrough, this.#active?.acceptsBackfill ? this.#takenThrough : Infinity));
     this.tick(now);
   }
@@ -177,9 +179,9 @@ export class Publication {
     const next = chooseOrigin(now, this.#links, this.#describeActive());
     if (next) this.#activateOrigin(now, next);
     if (this.#active) replaceLossyStandbys(now, this.#links, this.#active);
-    if (this.#active && this.#sender?.sendFrames(now, this.#newestKeyframe)) this.#keyframes.addRequest(now, this.#newest);
+    if (this.#active && this.#sender?.sendFrames(now, this.#numbering.newestKeyframe)) this.#keyframes.addRequest(now, this.#numbering.newest);
     this.#sendEnd();
-    if (this.#active && this.#saveStatus.updateReason(this.#active.status.save_error ?? '', this.#savedThrough, this.#newest.sequence)) {
+    if (this.#active && this.#saveStatus.updateReason(this.#active.status.save_error ?? '', this.#savedThrough, this.frameCount)) {
       this.saveError = this.#saveStatus.reason;
       this.#handler.handleEvent('saveerror', { reason: this.saveError });
     }
@@ -263,8 +265,8 @@ export class Publication {
       this.targetKbps = message.target_kbps;
       this.#handler.handleEvent('bitrate', { targetKbps: this.targetKbps });
     } else if (message.type === 'End') {
-      this.#recordGapBefore(this.#newest.sequence + 1);
-      const summary = `${this.#gapCount} of ${this.#newest.sequence} frames were not saved${this.saveError && `: ${this.saveError}`}`;
+      this.#recordGapBefore(this.frameCount + 1);
+      const summary = `${this.#gapCount} of ${this.frameCount} frames were not saved${this.saveError && `: ${this.saveError}`}`;
       this.#finish(this.#gapCount === 0 ? undefined : new TuvaloError('unsaved', summary));
     }
   }
@@ -272,7 +274,7 @@ export class Publication {
   /** @param {Message} saved */
   #recordSaved(saved) {
     const first = Math.max(saved.first, this.#savedThrough + 1);
-    if (saved.epoch !== this.#newest.epoch || saved.last < first || saved.last > this.#newest.sequence) return;
+    if (saved.epoch !== this.#grant.epoch || saved.last < first || saved.last > this.frameCount) return;
     this.#recordGapBefore(first);
     this.#savedThrough = saved.last;
     this.#handler.handleEvent('saved', { first, last: saved.last });
@@ -288,7 +290,7 @@ export class Publication {
 
   /** @param {number} now */
   #updateReachedTime(now) {
-    if (!this.#sender || (this.#active && Math.max(this.#sender.receivedThrough, this.#savedThrough) === this.#newest.sequence)) {
+    if (!this.#sender || (this.#active && Math.max(this.#sender.receivedThrough, this.#savedThrough) === this.frameCount)) {
       this.#reachedAt = now;
     }
   }
@@ -312,7 +314,7 @@ export class Publication {
     if (link.state === SourceState.STARVED) link.recoveredAt = now + RECOVERY_PERIOD;
     if (link.accepted && now >= link.heartbeatAt) {
       link.heartbeatAt = now + PUBLISHER_HEARTBEAT_INTERVAL;
-      link.send({ type: 'Heartbeat', state: SourceState.HEALTHY, epoch: this.#newest.epoch, sequence: this.#sender?.receivedThrough ?? 0 });
+      link.send({ type: 'Heartbeat', state: SourceState.HEALTHY, epoch: this.#grant.epoch, sequence: this.#sender?.receivedThrough ?? 0 });
     }
     if (link.accepted && now >= this.#getPingTime(link)) {
       link.pingedAt = now;
@@ -345,7 +347,7 @@ export class Publication {
     const [link, sender] = [this.#active, this.#sender];
     if (!link || !sender) return undefined;
     const silentSince = Math.max(link.heardAt, sender.activatedAt + link.clock.minRTT);
-    return { link, sender, epoch: this.#newest.epoch, probeTime: this.#localStall.extendDeadline(silentSince) + ACTIVE_SILENCE_TIMEOUT };
+    return { link, sender, epoch: this.#grant.epoch, probeTime: this.#localStall.extendDeadline(silentSince) + ACTIVE_SILENCE_TIMEOUT };
   }
 
   /** @param {number} now @param {OriginLink} link @param {unknown} error */
@@ -373,7 +375,7 @@ export class Publication {
     link.receipt.missing_first = 0;
     this.#hasSentEnd = false;
     this.#takenThrough = this.#savedThrough;
-    const progress = { saved_through: this.#savedThrough, sent_through: this.#newest.sequence || undefined };
+    const progress = { saved_through: this.#savedThrough, sent_through: this.frameCount || undefined };
     link.send({ type: 'Activate', ...progress, target_kbps: this.targetKbps, has_keyframe_budget: true });
     this.#handler.handleEvent('origin', { node: link.endpoint.node });
   }
@@ -381,9 +383,8 @@ export class Publication {
   /** Lets End follow the last live frame. The origin waits for the backfill. */
   #sendEnd() {
     if (!this.#ending || this.#hasSentEnd || !this.#active || this.#sender?.hasWaitingFrames) return;
-    const { epoch, sequence } = this.#newest;
     this.#hasSentEnd = true;
-    this.#active.send({ type: 'End', last: { epoch, sequence } });
+    this.#active.send({ type: 'End', last: this.#numbering.newest });
   }
 
   /** @param {TuvaloError} [error] */

@@ -11,6 +11,8 @@ import { ReplayTimeline } from './replay-timeline.js';
 /**
  * @import {Frame, FrameHeader, StreamConfig} from './protocol.js'
  * @import {Controls, PlayerState, SourceOptions, SourceOutput, SourceStatus} from './player-types.js'
+ *
+ * @typedef {{frames: Frame[], events: import('./timed-event.js').TimedEvent[]}} SegmentContent
  */
 
 const INITIAL_BACKOFF = SECOND / 4;
@@ -239,7 +241,7 @@ export class ReplaySource {
   async #playSegments(signal) {
     const timeline = this.#timeline;
     const { segments } = timeline;
-    /** Those of the segments from the current one on. @type {Promise<Frame[]>[]} */
+    /** Those of the segments from the current one on. @type {Promise<SegmentContent>[]} */
     const downloads = [];
     for (let index = timeline.findStart(this.#position); ; index++) {
       while (index >= segments.length && !timeline.isComplete && !signal.aborted) {
@@ -251,8 +253,9 @@ export class ReplaySource {
       if (index >= segments.length) return;
       if (segments[index].lost) this.hasPassedLoss = true;
       // After a seek, the first segment has the link to itself.
-      const frames = await (downloads.shift() ?? this.#fetchFrames(segments[index], signal));
+      const { frames, events } = await (downloads.shift() ?? this.#fetchFrames(segments[index], signal));
       signal.throwIfAborted();
+      this.#output.addEvents(events);
       while (segments[index + 1 + downloads.length]?.start_us < segments[index + 1]?.start_us + PREFETCH_DURATION) {
         downloads.push(this.#fetchFrames(segments[index + 1 + downloads.length], signal));
         downloads.at(-1)?.catch(() => {}); // it fails again in its turn
@@ -276,16 +279,16 @@ export class ReplaySource {
   }
 
   /**
-   * Returns a segment's video, and passes its sound on at once, because that is played ahead.
+   * Returns a segment's video and events, and passes its sound on at once, because that is played ahead.
    * @param {import('./replay-timeline.js').Segment} segment @param {AbortSignal} signal
    */
   async #fetchFrames({ name, epoch, lost }, signal) {
-    if (lost) return [];
+    if (lost) return { frames: [], events: [] };
     const config = this.#getConfig(epoch);
-    const { video, audio } = await this.#recording.fetchResource(name, (body) => parseFragment(body, config), signal);
+    const { video, audio, events } = await this.#recording.fetchResource(`${name}?tracks=events`, (body) => parseFragment(body, config), signal);
     signal.throwIfAborted();
     this.#playout.addAudioFrames(audio, config);
-    return video;
+    return { frames: video, events };
   }
 
   /** @param {number} epoch */

@@ -6,7 +6,7 @@ import { MatchIdentity } from './match-identity.js';
 import { PlaybackMonitor } from './playback-monitor.js';
 import {
   EMPTY_CURSOR, FrameKind, MILLISECOND, SourceState, TYPE_NUMBERS, TuvaloError,
-  canFollowCursor, getCursorAfter, getCursorEpoch, isLastChunk, parseMessage,
+  canFollowCursor, getCursorAfter, getCursorEpoch, isLastChunk, isVideo, parseMessage,
 } from './protocol.js';
 import { OUTAGE_GAP } from './relay-connection.js';
 import { HEDGE_DELAY } from './relay-dialer.js';
@@ -62,11 +62,12 @@ export class Subscription {
   #finished = false;
 
   /** @param {Transport} transport @param {SubscriptionHandler} handler */
-  constructor(transport, handler, { baseLayerOnly = false, waits = false, audio = false, acceptsReordering = false } = {}) {
+  constructor(transport, handler, { baseLayerOnly = false, waits = false, audio = false, events = false, acceptsReordering = false } = {}) {
     this.#transport = transport;
     this.#handler = handler;
+    const tracks = ['video', ...audio ? ['audio'] : [], ...events ? ['events'] : []];
     this.#capabilities = {
-      base_layer_only: baseLayerOnly, ...(audio && { tracks: ['video', 'audio'] }), ...(acceptsReordering && { accepts_reordering: true }),
+      base_layer_only: baseLayerOnly, ...(tracks.length > 1 && { tracks }), ...(acceptsReordering && { accepts_reordering: true }),
     };
     this.#waits = waits;
     this.#identity = new MatchIdentity(waits);
@@ -212,15 +213,14 @@ export class Subscription {
       throw new Error(`frame ${chunk.sequence} is out of order or undecodable at cursor ${JSON.stringify(this.#cursor)}`);
     }
     chunk.capture_time = chunk.offset === 0 ? connection.clock.toLocal(now, chunk.capture_time) : connection.captureTime;
-    if (chunk.kind !== FrameKind.AUDIO) connection.captureTime = chunk.capture_time;
+    if (isVideo(chunk.kind)) connection.captureTime = chunk.capture_time;
     connection.frameDeadline = Infinity;
     this.#handler.handleChunk(chunk, (consumedAt) => {
       connection.consumedBytes += messageSize;
       connection.consumedAt = consumedAt;
     });
-    // Audio replaces the heartbeats.
-    if (chunk.kind === FrameKind.AUDIO) this.#playback.recordHeartbeat(now, chunk, connection.level);
-    else this.#playback.recordChunk(now, chunk);
+    if (isVideo(chunk.kind)) this.#playback.recordChunk(now, chunk);
+    else this.#playback.recordHeartbeat(now, chunk, connection.level); // the other tracks replace the heartbeats
     if (!isLastChunk(chunk)) return;
     this.#cursor = getCursorAfter(chunk, this.#cursor);
     this.#identity.hasFrame = true;

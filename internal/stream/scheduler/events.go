@@ -1,0 +1,49 @@
+package scheduler
+
+import (
+	"tuvalo.example/spectator/internal/stream/ring"
+	"tuvalo.example/spectator/protocol"
+)
+
+// eventSelector is a subscriber's position in the event track. Events are small and limited in rate, so they
+// precede a viewer's other tracks, and obey neither a window nor a deadline.
+type eventSelector struct {
+	// index is the ring index of the next frame to consider.
+	index int64
+	// The subscriber has the event of every frame from completeFrom on, while the ring's HoleCount is holeCount.
+	completeFrom protocol.FrameID
+	holeCount    int64
+	isEnabled    bool
+}
+
+// selectEventFrame advances to the next event frame that the subscriber lacks, and returns it if it
+// precedes video and audio. Those are the next frames of their tracks, or nil.
+func (s *Subscriber) selectEventFrame(snapshot *ring.Snapshot, video, audio *ring.Frame) *ring.Frame {
+	e := &s.events
+	if snapshot.Events.EndIndex() == 0 || !e.isEnabled {
+		return nil
+	}
+	if e.index < snapshot.Events.FirstIndex {
+		e.index, e.completeFrom = snapshot.Events.FirstIndex, protocol.FrameID{}
+	}
+	for ; e.index < snapshot.Events.EndIndex(); e.index++ {
+		frame := snapshot.Events.GetFrame(e.index)
+		if frame.Epoch != e.completeFrom.Epoch || frame.HoleCount != e.holeCount {
+			e.completeFrom, e.holeCount = frame.FrameID, frame.HoleCount
+		}
+		switch {
+		case !s.isNew(frame):
+			e.completeFrom = protocol.FrameID{}
+		case s.isEventAfter(frame, video) || s.isEventAfter(frame, audio):
+			return nil
+		case s.relay || frame.RepeatedSequence < e.completeFrom.Sequence:
+			return frame
+		}
+	}
+	return nil
+}
+
+// isEventAfter reports whether event must wait until other, which may be nil, is sent or dropped.
+func (s *Subscriber) isEventAfter(event, other *ring.Frame) bool {
+	return other != nil && (event.Epoch > other.Epoch || s.relay && event.Compare(other.FrameID) > 0)
+}
