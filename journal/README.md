@@ -108,6 +108,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [One procedure for every change of a recording](ledger-procedure.md)
 - [Match records are compressed in etcd](record-compression.md)
 - [Origins and relays under ledgers](ledger-readers.md)
+- [Recordings in an object store](object-store.md)
 - [The archive node's side of ledgers](ledger-storage.md)
 - [Ledgers, and one decision on each recording](ledgers.md)
 - [Checking recorded histories after ledgers and audio](ledger-record-check.md)

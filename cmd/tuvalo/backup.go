@@ -82,12 +82,14 @@ func checkReplacement(ctx context.Context, adminClient *client.Client, path stri
 	previous, _ := readBackup(path) // any other file has no records
 	knownNodes := slices.Concat(next.ArchiveNodes, next.RemovedArchiveNodes)
 	isLost := len(previous.Records) > 0 && len(next.Records) == 0
-	if isLost {
-		var deleted protocol.MatchList
-		if err := adminClient.Call(ctx, http.MethodGet, "/v1/matches?state=deleted&limit=1", auth.AnyMatch, &deleted); err != nil {
-			return err
+	for _, state := range []string{"deleted", "ended"} { // a backup omits the ended matches that only the object store has
+		if isLost {
+			var list protocol.MatchList
+			if err := adminClient.Call(ctx, http.MethodGet, "/v1/matches?limit=1&state="+state, auth.AnyMatch, &list); err != nil {
+				return err
+			}
+			isLost = len(list.Matches) == 0
 		}
-		isLost = len(deleted.Matches) == 0
 	}
 	isKnown := map[string]bool{}
 	for _, node := range knownNodes {
@@ -109,7 +111,7 @@ func checkReplacement(ctx context.Context, adminClient *client.Client, path stri
 	return nil
 }
 
-// hasLostSchedule reports whether the ID of a schedule in previous is neither in next nor deleted. A rebuild omits
+// hasLostSchedule reports whether the ID of a schedule in previous is not in next, deleted or stored. A rebuild omits
 // a schedule whose copies are on nodes that are down. Coordinators with cluster.DeletedRecordLimit deleted records may have forgotten it.
 func hasLostSchedule(ctx context.Context, adminClient *client.Client, previous, next []cluster.MatchRecord) (bool, error) {
 	missing := map[string]bool{}
@@ -135,7 +137,17 @@ func hasLostSchedule(ctx context.Context, adminClient *client.Client, previous, 
 			break
 		}
 	}
-	return len(missing) > 0 && deletedCount < cluster.DeletedRecordLimit, nil
+	if deletedCount >= cluster.DeletedRecordLimit {
+		return false, nil
+	}
+	for id := range missing {
+		var match cluster.MatchRecord
+		err := adminClient.Call(ctx, http.MethodGet, "/v1/matches/"+id+"/assignment", auth.AnyMatch, &match)
+		if err != nil || !match.IsStored() {
+			return true, ctx.Err()
+		}
+	}
+	return false, nil
 }
 
 func (p *backupPage) addPage(page backupPage) {

@@ -141,6 +141,13 @@ groups:
         annotations:
           summary: Matches have fewer than three complete copies, or their number is unknown. Stop no archive node.
 
+      - alert: TuvaloObjectStoreFailing
+        expr: max(tuvalo_object_store_failing_nodes) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The object store fails, so recordings fill the archive nodes and older ones may not replay. The status has the error.
+
       - alert: TuvaloSavedFramesLost
         expr: max(tuvalo_coordinator_matches_with_lost_frames) > 0
         labels: {severity: critical}

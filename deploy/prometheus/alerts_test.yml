@@ -284,3 +284,16 @@ tests:
           - exp_labels: {instance: faulty, severity: warning}
             exp_annotations:
               summary: Many viewers have no room reserved on another relay, and may lose frames when theirs fails. Add relays.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tuvalo_object_store_failing_nodes{instance="a"}', values: '0x9 1x2 0x7 3x19'}
+      - {series: 'tuvalo_object_store_failing_nodes{instance="b"}', values: '0x40'}
+    alert_rule_test:
+      - {alertname: TuvaloObjectStoreFailing, eval_time: 12m}
+      - alertname: TuvaloObjectStoreFailing
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: The object store fails, so recordings fill the archive nodes and older ones may not replay. The status has the error.

@@ -24,6 +24,7 @@ import (
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/node"
 	"tuvalo.example/spectator/internal/node/wait"
+	"tuvalo.example/spectator/internal/objectstore"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -48,6 +49,8 @@ type Config struct {
 	SweepInterval time.Duration `help:"Least pause between two comparisons of the live and incomplete matches with their peers (default: 2s)." placeholder:"DURATION"`
 	ScrubMiBs     uint32        `name:"scrub-mib-s" help:"Most MiB per second that checksum verification reads (default: 16)." placeholder:"N"`
 	ScrubInterval time.Duration `help:"Pause between two verifications of all checksums (default: 24h)." placeholder:"DURATION"`
+
+	ObjectStore objectstore.Config `embed:""`
 }
 
 func (c Config) applyDefaults() (Config, error) {
@@ -97,6 +100,7 @@ type server struct {
 	config   Config
 	store    *store.Store
 	repairer *repair.Repairer
+	objects  *objectTier // nil without an object store
 	// requestMutex is read-locked by each request, and locked before the store closes.
 	requestMutex sync.RWMutex
 }
@@ -107,6 +111,9 @@ func openServer(config Config, env environment) (*server, error) {
 		return nil, err
 	}
 	s := &server{environment: env, config: config}
+	if err := s.openObjectTier(); err != nil {
+		return nil, err
+	}
 	options := store.Options{
 		Node: env.id, Directory: env.directory, FileSystem: env.fileSystem, IdentifyFile: env.identifyFile, Logger: env.logger,
 		SegmentBytes: env.segmentBytes, ReserveBytes: uint64(config.ReserveMiB) << 20,
@@ -139,6 +146,9 @@ func (s *server) run(ctx context.Context, serve func(ctx context.Context) error)
 			return s.store.Scrub(ctx, rate.Limit(int64(s.config.ScrubMiBs)<<20))
 		})
 	})
+	if s.objects != nil {
+		background.Go(func() { s.objects.bucket.RunProbes(ctx, objectProbeInterval) })
+	}
 	err := group.Wait()
 	background.Wait()
 	s.requestMutex.Lock()
@@ -180,8 +190,8 @@ func (s *server) getLoad() cluster.Load {
 	}
 	if err := s.checkDisk(); err != nil {
 		health.Error = err.Error()
-		return cluster.Load{Utilization: 1, Archive: health}
+		return cluster.Load{Utilization: 1, Archive: health, ObjectStore: s.getObjectStoreHealth()}
 	}
 	totalBytes := max(health.StoredBytes+health.FreeBytes, 1)
-	return cluster.Load{Utilization: float64(health.StoredBytes) / float64(totalBytes), Archive: health}
+	return cluster.Load{Utilization: float64(health.StoredBytes) / float64(totalBytes), Archive: health, ObjectStore: s.getObjectStoreHealth()}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/archive/object"
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/archive/store"
 	"tuvalo.example/spectator/internal/cluster"
@@ -58,10 +59,14 @@ func (s *server) newHandler(ctx context.Context) http.Handler {
 	addRoute("POST "+nodeapi.InventoryPath, newJSONHandler(s.listInventory), cluster.RoleCoordinator)
 	addRoute("POST "+nodeapi.ComparisonPath, newJSONHandler(s.compareCopies), cluster.RoleCoordinator)
 	addRoute("POST "+nodeapi.TombstonesPath, newJSONHandler(s.listTombstones), cluster.RoleCoordinator)
-	addRoute("POST "+nodeapi.KeyframePath, newJSONHandler(s.findKeyframe), cluster.RoleRelay)
-	addRoute("POST "+nodeapi.KeyframeListPath, newJSONHandler(s.listKeyframes), cluster.RoleRelay, cluster.RoleCoordinator)
-	addRoute("POST "+nodeapi.SamplesPath, newJSONHandler(s.listSamples), cluster.RoleRelay)
-	addRoute("POST "+nodeapi.BitratePath, newJSONHandler(s.measureBitrates), cluster.RoleCoordinator)
+	addRoute("POST "+nodeapi.KeyframePath, newTieredHandler(s, s.findKeyframe, (*object.Reader).FindKeyframe), cluster.RoleRelay)
+	addRoute("POST "+nodeapi.KeyframeListPath, newTieredHandler(s, s.listKeyframes, (*object.Reader).ListKeyframes),
+		cluster.RoleRelay, cluster.RoleCoordinator)
+	addRoute("POST "+nodeapi.SamplesPath, newTieredHandler(s, s.listSamples, (*object.Reader).ListSamples), cluster.RoleRelay)
+	addRoute("POST "+nodeapi.BitratePath, newTieredHandler(s, s.measureBitrates, (*object.Reader).GetVariant), cluster.RoleCoordinator)
+	addRoute("POST "+nodeapi.ObjectPath, newJSONHandler(s.describeObject), cluster.RoleCoordinator, cluster.RoleRelay)
+	addRoute("POST "+nodeapi.UploadPath, newJSONHandler(s.newUploadHandler(ctx)), cluster.RoleCoordinator)
+	addRoute("POST "+nodeapi.DirectoryPath, newJSONHandler(s.storeDirectory), cluster.RoleCoordinator)
 	return mux
 }
 
@@ -88,6 +93,7 @@ func (s *server) listReplicas(
 		replicas[index].IsOmitted = query.OmitLarge && s.store.EstimateSummarySize(query.Match) > largeSummarySize
 		if err == nil && !replicas[index].IsOmitted {
 			replicas[index], err = s.store.GetReplica(query.Match)
+			replicas[index].HasObjectStore = replicas[index].Summary.Deleted && s.objects != nil
 		}
 	}
 	return replicas, err
@@ -212,8 +218,7 @@ func (s *server) serveFrames(w http.ResponseWriter, request *http.Request) {
 	output, controller := bufio.NewWriterSize(w, responseBufferSize), http.NewResponseController(w)
 	var writeError error
 	var byteCount int
-	ranges := query.ListRanges()
-	err := s.store.ReadFrames(request.Context(), query.Match, query.Epoch, ranges, func(encoded []byte) error {
+	writeFrame := func(encoded []byte) error {
 		_ = controller.SetWriteDeadline(time.Now().Add(readerStallTimeout)) // the write reports a closed connection
 		_, writeError = output.Write(encoded)
 		byteCount += len(encoded)
@@ -221,9 +226,18 @@ func (s *server) serveFrames(w http.ResponseWriter, request *http.Request) {
 			writeError = io.EOF
 		}
 		return writeError
+	}
+	err := s.readEitherTier(request, query.Match, func() error {
+		return s.store.ReadFrames(request.Context(), query.Match, query.Epoch, query.ListRanges(), writeFrame)
+	}, func(reader *object.Reader) error {
+		if byteCount > 0 { // the caller asks for the rest
+			return nil
+		}
+		return reader.ReadFrames(request.Context(), query, writeFrame)
 	})
 	_ = output.Flush() // the caller notices a short response
-	if err != nil && writeError == nil && request.Context().Err() == nil && !errors.Is(err, store.ErrNotHeld) {
+	if err != nil && writeError == nil && request.Context().Err() == nil && !errors.Is(err, store.ErrNotHeld) &&
+		protocol.AsError(err).Code != protocol.CodeUnknownMatch {
 		s.logger.Error("cannot read frames", "match", query.Match, "error", err)
 	}
 }

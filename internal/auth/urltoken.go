@@ -38,8 +38,7 @@ func (s *Security) SignURLToken(
 ) (urlToken string, expiresAt time.Time, err error) {
 	expiresAt = now.Truncate(urlTokenPeriod).Add(urlTokenPeriod + minURLLifetime).UTC()
 	claims := assignmentClaims{Purpose: purposeReplay}
-	claims.Match, claims.Incarnation, claims.ReplicaSet = match.Match, match.Incarnation, match.ReplicaSet
-	claims.Ledgers = cluster.LedgerSet{}
+	claims.Match, claims.Incarnation, claims.ReplicaSet = match.Match, match.Incarnation, match.GetSignedReplicas()
 	claims.Subject, claims.ExpiresAt = string(token.Subject), jwt.NewNumericDate(expiresAt)
 	// Spectators learn of the end only once every frame is released.
 	claims.IsUndelayed = match.Key().GetDelay() > 0 && (token.IsUndelayed || match.IsFinished() && !match.IsEndWithheld())

@@ -124,6 +124,8 @@ type MatchRecord struct {
 	KeepVersion uint32 `json:"keep_version,omitempty"`
 	// IsDeletionImported marks a deleted record whose other fields may be older than the deletion. A tombstone has none.
 	IsDeletionImported bool `json:"deletion_imported,omitempty"`
+	// Object is set once the object store has the frames.
+	Object StoredObject `json:"object,omitzero"`
 }
 
 // IsKept reports whether an operator has exempted the match from retention.
@@ -149,7 +151,7 @@ func (m *MatchRecord) CheckRecorded() error {
 		return protocol.Errorf(protocol.CodeUnknownMatch, "match %q was deleted", m.Match)
 	case m.State == protocol.MatchScheduled:
 		return protocol.Errorf(protocol.CodeUnknownMatch, "match %q has not started", m.Match)
-	case len(m.Archives) == 0:
+	case len(m.Archives) == 0 && !m.IsStored():
 		return protocol.Errorf(protocol.CodeUnknownMatch, "match %q was published without archive nodes", m.Match)
 	}
 	return nil
@@ -167,6 +169,8 @@ type Load struct {
 	Drops        map[string]uint64 `json:"drops,omitempty"` // frames not sent, by reason
 	Matches      []MatchLoad       `json:"matches,omitempty"`
 	Archive      *ArchiveHealth    `json:"archive,omitempty"`
+	// ObjectStore is reported by the coordinators and archive nodes that have one.
+	ObjectStore *ObjectStoreHealth `json:"object_store,omitempty"`
 	// ArchiveLinks is reported by origins, by the ID of the archive node.
 	ArchiveLinks map[string]ArchiveLink `json:"archive_links,omitempty"`
 	// ComparedArchives are the archive nodes of which a coordinator knows that etcd has all their matches.

@@ -54,6 +54,9 @@ func MergeRecords(first, second MatchRecord) MatchRecord {
 		merged.StartsAt, merged.IsStartsAtUnknown = other.StartsAt, other.IsStartsAtUnknown
 		merged.Title = cmp.Or(merged.Title, other.Title)
 	}
+	if !merged.IsStored() {
+		merged.Object = other.Object
+	}
 	merged.Ledgers = ledgers
 	merged.RecordVersion = max(merged.RecordVersion, other.RecordVersion)
 	merged.KeepVersion = max(merged.KeepVersion, other.KeepVersion)

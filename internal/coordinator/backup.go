@@ -42,7 +42,7 @@ func (s *server) handleBackup(request *http.Request, _ string) (any, error) {
 		}
 	}
 	for _, match := range matches {
-		if match.State != protocol.MatchDeleted && match.IsConfirmed() {
+		if match.State != protocol.MatchDeleted && match.IsConfirmed() && !match.IsReleased() {
 			match.OriginInstances = nil
 			page.Records = append(page.Records, match.MatchRecord)
 		}

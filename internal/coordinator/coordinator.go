@@ -25,6 +25,7 @@ import (
 	"tuvalo.example/spectator/internal/coordinator/catalog"
 	"tuvalo.example/spectator/internal/coordinator/consensus"
 	"tuvalo.example/spectator/internal/coordinator/grant"
+	"tuvalo.example/spectator/internal/coordinator/objecttier"
 	"tuvalo.example/spectator/internal/coordinator/replication"
 	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/coordinator/webhook"
@@ -46,11 +47,12 @@ const (
 
 // Config holds the coordinator's flags. A zero field means its default.
 type Config struct {
-	RelayFanout    int            `default:"12" help:"Children per relay in a match's tree. Give all coordinators the same value."`
-	AbandonTimeout time.Duration  `default:"2m" help:"Remove a match from the live list after this long without an encoder."`
-	ExpectedNodes  int            `help:"At startup, the public /readyz waits until this many nodes of all roles are ready." placeholder:"N"`
-	ReplayURL      string         `help:"URL of a CDN or shared cache in front of the relays, which replays then try first." placeholder:"URL"`
-	Webhook        webhook.Config `embed:"" prefix:"webhook-"`
+	RelayFanout    int              `default:"12" help:"Children per relay in a match's tree. Give all coordinators the same value."`
+	AbandonTimeout time.Duration    `default:"2m" help:"Remove a match from the live list after this long without an encoder."`
+	ExpectedNodes  int              `help:"At startup, the public /readyz waits until this many nodes of all roles are ready." placeholder:"N"`
+	ReplayURL      string           `help:"URL of a CDN or shared cache in front of the relays, which replays then try first." placeholder:"URL"`
+	Webhook        webhook.Config   `embed:"" prefix:"webhook-"`
+	ObjectStore    objecttier.Flags `embed:""`
 	// ForceNewCluster recovers from the loss of two coordinators' disks. It is off
 	// because it discards writes that only those two had. See journal/coordinator-rejoin.md.
 	ForceNewCluster bool                     `help:"Make this coordinator's disk the only etcd member. Use once, after the other two disks are lost."`
@@ -102,6 +104,7 @@ type server struct {
 	catalog         *catalog.Catalog
 	auditor         *replication.Auditor
 	webhooks        *webhook.Dispatcher // nil without --webhook-url
+	objects         *objecttier.Tier    // nil without --object-store
 	archiveClient   *nodeapi.Client
 	removals        singleflight.Group
 	driver          *replication.Driver
@@ -181,16 +184,21 @@ func newServer(runtime *node.Runtime, config Config) (*server, error) {
 		Nodes: catalog.RemoteNodes{Client: s.archiveClient, Sender: s.driver.Sender},
 		Store: s.store, ListArchives: s.listArchiveReports, DeletedRecordLimit: cluster.DeletedRecordLimit, Logger: s.logger,
 	})
+	if err := s.openObjectTier(); err != nil {
+		return nil, err
+	}
 	if sender != nil {
 		s.webhooks = &webhook.Dispatcher{
-			Outbox: s.store, Send: sender.Send, GetRank: s.getCoordinatorRank, DescribeRecording: s.auditor.DescribeRecording, Logger: s.logger,
+			Outbox: s.store, Send: sender.Send, GetRank: s.getCoordinatorRank, DescribeRecording: s.describeRecording, Logger: s.logger,
 		}
 	}
 	s.refreshNodes()
 	s.registerMetrics(runtime.Metrics)
 	runtime.SetReadiness(s.store.CheckWritable)
 	s.agent.SetReadiness(runtime.CheckReadiness)
-	s.agent.SetLoadSource(func() cluster.Load { return cluster.Load{ComparedArchives: s.catalog.ListComparedNodes()} })
+	s.agent.SetLoadSource(func() cluster.Load {
+		return cluster.Load{ComparedArchives: s.catalog.ListComparedNodes(), ObjectStore: s.objects.GetHealth()}
+	})
 	return s, nil
 }
 
@@ -258,6 +266,9 @@ func (s *server) run(ctx context.Context) error {
 	tasks.Go(func() { repeatTask(ctx, sweepInterval, s.recordArchivedEnds) })
 	tasks.Go(func() { repeatTask(ctx, sweepInterval, s.completeForcedEnds) })
 	tasks.Go(func() { repeatTask(ctx, releaseInterval, (&endReleaser{server: s}).releaseDueEnds) })
+	if s.objects != nil {
+		tasks.Go(func() { s.objects.Run(ctx) })
+	}
 	if s.webhooks != nil {
 		tasks.Go(func() { s.webhooks.Run(ctx, s.runtime.Metrics) })
 	}

@@ -18,7 +18,7 @@ func (s *server) setKept(ctx context.Context, id string, isKept bool, condition 
 		if err := cmp.Or(err, condition.checkRevision(&match), match.CheckRecorded()); err != nil {
 			return err
 		}
-		held, quorumError := s.catalog.StoreRecord(ctx, match.MatchRecord)
+		held, quorumError := s.storeKeep(ctx, match)
 		if quorumError != nil && !isKept {
 			return quorumError
 		}
@@ -31,7 +31,7 @@ func (s *server) setKept(ctx context.Context, id string, isKept bool, condition 
 		} else if err = cmp.Or(err, quorumError); err != nil {
 			return err
 		}
-		if held, err = s.catalog.StoreRecord(ctx, match.MatchRecord); err != nil || held.IsKept() == isKept {
+		if held, err = s.storeKeep(ctx, match); err != nil || held.IsKept() == isKept {
 			return err
 		}
 		if condition != "" {

@@ -12,6 +12,9 @@ import (
 func (s *server) listStoredMatches(ctx context.Context, token auth.VerifiedToken, query cluster.ListQuery) (protocol.MatchList, error) {
 	query.ShowsWithheldEnds = token.IsUndelayed
 	matches, next, err := s.store.FindMatchPage(ctx, query)
+	if err == nil && s.objects != nil {
+		matches, next, err = s.objects.CompletePage(ctx, query, matches, next)
+	}
 	list := protocol.MatchList{Matches: make([]protocol.MatchInfo, len(matches)), Next: next}
 	for index, match := range matches {
 		list.Matches[index] = s.describeView(&match.MatchRecord, token)

@@ -77,10 +77,20 @@ func (s *server) getCachedRecord(id string, check recordCheck) (record cluster.M
 	return live.Record.MatchRecord, true
 }
 
+// lookUpStart is lookUpRecord for a request that creates the match if there is none.
+func (s *server) lookUpStart(ctx context.Context, id string) (catalog.Lookup, error) {
+	return s.lookUpRecord(ctx, id, true)
+}
+
 // lookUpRecord fails for a match that has not started, if a refused archive node may know better.
-func (s *server) lookUpRecord(ctx context.Context, id string) (catalog.Lookup, error) {
+func (s *server) lookUpRecord(ctx context.Context, id string, isStart bool) (catalog.Lookup, error) {
 	refusal := s.refusedInstallations.checkArchivesAdmitted() // before the read, which a registration could follow
 	lookup, err := s.catalog.LookUpMatch(ctx, id)
+	if err == nil && lookup.Revision == 0 && s.objects != nil {
+		var doubt error
+		lookup.Match, doubt, err = s.objects.LookUpID(ctx, id, isStart)
+		lookup.Doubt = cmp.Or(lookup.Doubt, doubt)
+	}
 	if err == nil && lookup.Epoch == 0 {
 		err = refusal
 	}
@@ -90,7 +100,7 @@ func (s *server) lookUpRecord(ctx context.Context, id string) (catalog.Lookup, e
 // lookUpMatch also doubts that a match has not started while archive nodes may still register.
 func (s *server) lookUpMatch(ctx context.Context, id string) (catalog.Lookup, error) {
 	hasHeardEveryNode := s.nodes.Load().hasHeardEveryNode() // before the read, which an import could follow
-	lookup, err := s.lookUpRecord(ctx, id)
+	lookup, err := s.lookUpRecord(ctx, id, false)
 	if !hasHeardEveryNode && lookup.Epoch == 0 {
 		lookup.Doubt = errStarting
 	}
@@ -109,6 +119,8 @@ func (s *server) readMatch(ctx context.Context, id string) (store.Match, error) 
 	err = cmp.Or(err, lookup.Doubt)
 	if err == nil && lookup.Revision == 0 {
 		err = newUnknownMatchError(id)
+	} else if err == nil && lookup.Revision == store.ReleasedRevision {
+		return s.recallMatch(ctx, lookup.Key())
 	}
 	return lookup.Match, err
 }
@@ -119,7 +131,9 @@ func (s *server) readIncarnation(ctx context.Context, id string, key cluster.Mat
 		return s.readMatch(ctx, id)
 	}
 	matches, err := s.store.FindMatches(ctx, key)
-	if err != nil || matches[0].Revision == 0 {
+	if err == nil && matches[0].Revision == 0 && s.objects != nil {
+		return s.recallMatch(ctx, key)
+	} else if err != nil || matches[0].Revision == 0 {
 		return store.Match{}, cmp.Or(err, newUnknownMatchError(string(key)))
 	}
 	return matches[0], nil

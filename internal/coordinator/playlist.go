@@ -66,7 +66,11 @@ func (s *server) newPlaylistResponder() replayResponder {
 type variant struct{ attributes, name string }
 
 func (s *server) describeVariant(ctx context.Context, match *cluster.MatchRecord) (variant, error) {
-	answers := s.archiveClient.QueryRecording(ctx, match)
+	answers, reader, err := s.archiveClient.OpenRecording(ctx, match)
+	if err != nil {
+		s.logger.Debug("cannot open a recording", "match", match.Match, "error", err)
+		return variant{}, protocol.Errorf(protocol.CodeUnavailable, "no archive node can read match %q from the object store", match.Match)
+	}
 	union := nodeapi.MergeSummaries(answers.Replicas)
 	replicas := slices.DeleteFunc(answers.Replicas, func(replica nodeapi.Replica) bool {
 		return replica.Summary.FrameBytes == 0
@@ -76,7 +80,7 @@ func (s *server) describeVariant(ctx context.Context, match *cluster.MatchRecord
 	})
 	for _, replica := range replicas {
 		nodes := []string{replica.Node}
-		response := <-nodeapi.CallNodes[nodeapi.Variant](ctx, s.archiveClient, nodes, nodeapi.BitratePath, match.Key())
+		response := <-nodeapi.CallNodes[nodeapi.Variant](ctx, reader, nodes, nodeapi.BitratePath, match.Key())
 		if response.Err == nil {
 			return formatVariant(&union, response.Body, match.IsFinished()), nil
 		}

@@ -37,6 +37,9 @@ func checkClientConnected(request *http.Request) error {
 
 // formatRevision includes the key, because an etcd that has lost data repeats its revisions.
 func formatRevision(match *store.Match) string {
+	if match.IsStored() { // its record leaves etcd and returns unchanged
+		return hashRevision(match.Key(), "stored", match.RecordVersion, match.Guard.Revision)
+	}
 	return hashRevision(match.Key(), match.Revision, match.Guard.Revision)
 }
 

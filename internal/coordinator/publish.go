@@ -69,7 +69,7 @@ func (s *server) acquireEpoch(
 	var firstEpoch uint32
 	for attempt := 0; ; attempt++ {
 		table := s.nodes.Load() // before the read, which an import could follow
-		lookup, err := s.lookUpRecord(ctx, id)
+		lookup, err := s.lookUpStart(ctx, id)
 		match := lookup.Match
 		if attempt == 0 {
 			firstEpoch = match.Epoch

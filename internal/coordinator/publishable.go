@@ -12,7 +12,7 @@ import (
 // handleCheckPublishable returns the refusal that the state of a match or its encoder would now cause
 // in handlePublish. It changes nothing.
 func (s *server) handleCheckPublishable(request *http.Request, id string) (any, error) {
-	lookup, err := s.lookUpRecord(request.Context(), id)
+	lookup, err := s.lookUpStart(request.Context(), id)
 	if err != nil || lookup.Revision == 0 || lookup.State == protocol.MatchScheduled {
 		return nil, err
 	} else if err := checkNotEnded(lookup); err != nil {

@@ -34,7 +34,7 @@ func (s *server) handleSchedule(request *http.Request, id string) (any, error) {
 		return nil, err
 	}
 	for {
-		lookup, err := s.lookUpRecord(request.Context(), id)
+		lookup, err := s.lookUpStart(request.Context(), id)
 		match := lookup.Match
 		switch err = cmp.Or(err, getPrecondition(request).checkRevision(&match)); {
 		case err != nil:

@@ -41,6 +41,8 @@ type Client struct {
 	httpClient *http.Client
 	// failureTimes maps a node to its last readFailure in readFromAny.
 	failureTimes *sync.Map
+	// readsObjects adds ObjectParameter to each request.
+	readsObjects bool
 }
 
 // NewClient returns a client that finds addresses with getView. tlsConfig may be nil.
@@ -59,7 +61,11 @@ func (c *Client) getURL(node, path string) (string, error) {
 	if !isMember {
 		return "", errors.New("not a member of the cluster")
 	}
-	return member.Cluster.AddToURL(member.InternalURL + path + "?" + url.Values{NodeParameter: {node}}.Encode()), nil
+	query := url.Values{NodeParameter: {node}}
+	if c.readsObjects {
+		query.Set(ObjectParameter, "true")
+	}
+	return member.Cluster.AddToURL(member.InternalURL + path + "?" + query.Encode()), nil
 }
 
 // Response is one node's answer to CallNodes. Err names the node.

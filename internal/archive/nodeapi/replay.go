@@ -118,6 +118,12 @@ type readFailure struct {
 	hadResult bool
 }
 
+func (c *Client) findRecentFailure(node string) (failure readFailure, hasFailed bool) {
+	stored, _ := c.failureTimes.Load(node)
+	failure, hasFailed = stored.(readFailure)
+	return failure, hasFailed && clock.Now()-failure.time < failurePenalty
+}
+
 // readFromAny returns the first result of read that is not empty, from the replicas that hold query.First.
 // Nodes that have failed recently come last, so that a paused one delays a series of reads only once.
 func readFromAny[T any](
@@ -126,9 +132,7 @@ func readFromAny[T any](
 	var preferred, slow, penalized []string
 	for index := range replicas {
 		node := replicas[index].Node
-		stored, _ := c.failureTimes.Load(node)
-		failure, hasFailed := stored.(readFailure)
-		hasFailed = hasFailed && clock.Now()-failure.time < failurePenalty
+		failure, hasFailed := c.findRecentFailure(node)
 		switch {
 		case !replicas[index].Summary.GetEpoch(query.Epoch).Frames.Contains(query.First):
 		case hasFailed && failure.hadResult:

@@ -41,7 +41,9 @@ type Config struct {
 	ListArchives func() []membership.Report
 	// DeletedRecordLimit is the number of deleted matches whose records stay.
 	DeletedRecordLimit int
-	Logger             *slog.Logger
+	// Objects alone is optional. It is nil without an object store.
+	Objects ObjectStore
+	Logger  *slog.Logger
 }
 
 // Catalog is safe for concurrent use.

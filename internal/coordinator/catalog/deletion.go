@@ -19,9 +19,14 @@ import (
 // DeleteMatch returns nil once the deletion would survive the loss of etcd and of one archive node, or
 // store.ErrConflict if match is not current. It works while etcd is full.
 func (c *Catalog) DeleteMatch(ctx context.Context, match store.Match) (err error) {
+	written := match
 	if match.State != protocol.MatchDeleted {
+		if match.IsStored() && c.Objects == nil {
+			return protocol.Errorf(protocol.CodeUnavailable, "match %q is stored, but this coordinator has no --object-store", match.Match)
+		}
 		match.MarkDeleted(time.Now().UTC())
-		_, err = c.Store.PutMatch(ctx, match)
+		match.NeedsPurge = c.Objects != nil && match.Epoch > 0
+		written, err = c.Store.PutMatch(ctx, match)
 	}
 	isFull := errors.Is(err, store.ErrFull)
 	if err != nil && !isFull {
@@ -29,8 +34,11 @@ func (c *Catalog) DeleteMatch(ctx context.Context, match store.Match) (err error
 	}
 	if match.Epoch == 0 {
 		err = c.StoreSchedule(ctx, match.MatchRecord)
-	} else {
-		err = c.storeTombstone(ctx, match)
+	} else if err = c.StoreTombstone(ctx, match); c.Objects != nil {
+		if !isFull {
+			match = written
+		}
+		err = cmp.Or(err, c.Objects.PurgeMatch(ctx, match))
 	}
 	if err != nil || !isFull {
 		return err
@@ -56,9 +64,9 @@ func (c *Catalog) listTombstoneNodes(match store.Match) (ids []string) {
 	return append(ids, others[:min(len(others), substituteCount)]...)
 }
 
-// storeTombstone fails if fewer than nodeapi.Quorum nodes store the tombstone. It also fails if
+// StoreTombstone fails if fewer than nodeapi.Quorum nodes store the tombstone. It also fails if
 // that many holders lack it, because relays replay a match from those without a coordinator.
-func (c *Catalog) storeTombstone(ctx context.Context, match store.Match) error {
+func (c *Catalog) StoreTombstone(ctx context.Context, match store.Match) error {
 	nodes := c.listTombstoneNodes(match)
 	results := make(chan nodeapi.Response[struct{}], len(nodes))
 	for _, node := range nodes {
@@ -116,7 +124,7 @@ func (c *Catalog) forgetPage(ctx context.Context, keys []cluster.MatchKey, faile
 	if err != nil {
 		return err
 	}
-	matches = slices.DeleteFunc(matches, func(match store.Match) bool { return match.State != protocol.MatchDeleted })
+	matches = slices.DeleteFunc(matches, func(match store.Match) bool { return match.State != protocol.MatchDeleted || match.NeedsPurge })
 	keysByNode := map[string][]cluster.MatchKey{}
 	for _, match := range matches {
 		for _, node := range c.listTombstoneNodes(match) {

@@ -29,6 +29,7 @@ type importBatch struct {
 	startedSchedules map[cluster.MatchKey]bool
 
 	nodeError    error // the first failure of a node
+	objectError  error // the first failure of the object store
 	failedNodes  []string
 	writtenCount atomic.Int64
 	// isMissingByKey says whether etcd lacked a record of backup before this batch wrote anything.
@@ -80,6 +81,11 @@ func (b *importBatch) importPage(ctx context.Context, keys []cluster.MatchKey) e
 	for index, replicas := range b.listReplicas(ctx, keys) {
 		key, match := keys[index], matches[index]
 		replicas = b.removeOtherGrants(key, &match, replicas)
+		if isReleased, err := b.importRelease(ctx, key, match, replicas, staleKeysByNode); err != nil {
+			return err
+		} else if isReleased {
+			continue
+		}
 		isChanged, err := b.resolveRecord(key, &match, replicas)
 		if err != nil {
 			return err

@@ -60,7 +60,9 @@ func mergeCopies(match *store.Match, saved *cluster.MatchRecord, replicas []node
 func (c *Catalog) ImportAnswers(ctx context.Context, match store.Match, replicas []nodeapi.Replica) error {
 	replicas = slices.DeleteFunc(slices.Clone(replicas), func(replica nodeapi.Replica) bool { return replica.Summary.IsEmpty() })
 	batch := importBatch{Catalog: c}
-	if !mergeCopies(&match, nil, batch.removeOtherGrants(match.Key(), &match, replicas)) {
+	if isReleased, err := batch.importRelease(ctx, match.Key(), match, replicas, staleKeys{}); isReleased || err != nil {
+		return cmp.Or(err, batch.objectError)
+	} else if !mergeCopies(&match, nil, batch.removeOtherGrants(match.Key(), &match, replicas)) {
 		return protocol.Errorf(protocol.CodeUnavailable, "the archive nodes of match %q hold another broadcast", match.Match)
 	} else if err := c.RegisterNodes(ctx, match.ListHolders(), nil); err != nil {
 		return err

@@ -142,6 +142,9 @@ func listProblems(nodes []cluster.NodeStatus) (problems []cluster.NodeProblem) {
 			}
 		}
 	}
+	for _, problem := range listObjectStoreProblems(nodes) {
+		addNode(problem.Summary, problem.Nodes[0])
+	}
 	for _, node := range nodes {
 		if !node.Stale && slices.ContainsFunc(node.Load.Matches, hasStarvedViewers) {
 			addNode("Not receiving a watched match", node.ID)

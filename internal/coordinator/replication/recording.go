@@ -41,28 +41,34 @@ func (a *Auditor) DescribeRecording(ctx context.Context, key cluster.MatchKey) (
 		return 0, 0, errLostFrames
 	}
 	source := copies.ListHolders()[slices.IndexFunc(copies.ListHolders(), copies.isComplete)]
+	missingFrameCount, err = CountMissingFrames(ctx, a.Nodes, source, &match)
+	return match.Duration, missingFrameCount, err
+}
+
+// CountMissingFrames returns how many frames of a finished match no replay has. source must hold all others.
+func CountMissingFrames(ctx context.Context, nodes *nodeapi.Client, source string, match *cluster.MatchRecord) (missingFrameCount int, err error) {
 	if len(match.Decision.GetEpoch(match.Epoch).Frames) == 0 {
 		missingFrameCount = int(match.LastSequence)
 	}
 	for _, epoch := range match.Decision.Epochs {
 		frames := epoch.Frames.Union(epoch.Lost) // all have returned
-		count, err := a.countMissingFrames(ctx, source, &match, epoch.Epoch, frames)
+		count, err := countMissingFrames(ctx, nodes, source, match, epoch.Epoch, frames)
 		if err != nil {
-			return 0, 0, fmt.Errorf("%w (%v)", errIncomplete, err.Error())
+			return 0, fmt.Errorf("%w (%v)", errIncomplete, err.Error())
 		}
 		missingFrameCount += count
 	}
-	return match.Duration, missingFrameCount, nil
+	return missingFrameCount, nil
 }
 
 // countMissingFrames includes the stored frames between a gap and the next keyframe, which no replay has.
 // Like a replay, it finds no gap after the last decodable frame of an epoch without an End.
-func (a *Auditor) countMissingFrames(
-	ctx context.Context, node string, match *cluster.MatchRecord, epoch uint32, frames record.RangeSet,
+func countMissingFrames(
+	ctx context.Context, nodes *nodeapi.Client, node string, match *cluster.MatchRecord, epoch uint32, frames record.RangeSet,
 ) (count int, err error) {
 	var keyframes []record.Keyframe
 	if len(frames) > 0 && frames[len(frames)-1].First > 1 {
-		keyframes, err = a.Nodes.ListKeyframes(ctx, node, nodeapi.KeyframeQuery{Match: match.Key(), Epoch: epoch, RequiredFrames: frames})
+		keyframes, err = nodes.ListKeyframes(ctx, node, nodeapi.KeyframeQuery{Match: match.Key(), Epoch: epoch, RequiredFrames: frames})
 	}
 	var replayedCount, last uint32
 	for _, run := range frames {

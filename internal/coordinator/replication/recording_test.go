@@ -92,7 +92,7 @@ func TestUndecodableTailOfAnEpochWithoutAnEndIsNoGap(t *testing.T) {
 	auditor, match := newAuditorOfEndedMatch(t, cluster.DecidedEpoch{Frames: frames}, func(*nodeapi.Replica) {})
 	for lastEpoch, expected := range map[uint32]int{1: 7, 2: 0} {
 		match.Epoch = lastEpoch
-		if count, err := auditor.countMissingFrames(t.Context(), "a", &match.MatchRecord, 1, frames); count != expected || err != nil {
+		if count, err := countMissingFrames(t.Context(), auditor.Nodes, "a", &match.MatchRecord, 1, frames); count != expected || err != nil {
 			t.Errorf("with an End in epoch %d, epoch 1 has %d missing frames and error %v; expected %d", lastEpoch, count, err, expected)
 		}
 	}

@@ -34,6 +34,8 @@ type Match struct {
 	// AnsweredNodes is not empty while a rebuilt record is unconfirmed: the holders that have not answered could
 	// have stored its deletion. Such a record only reserves its ID.
 	AnsweredNodes []string `json:"answered_nodes,omitempty"`
+	// NeedsPurge marks a deleted record whose match the object store may still have.
+	NeedsPurge bool `json:"needs_purge,omitempty"`
 	// Guard, if set, is a further condition of the next write.
 	Guard RefusalGuard `json:"-"`
 	// Revision is that of the last write, or 0 for a record that is not stored.

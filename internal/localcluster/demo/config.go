@@ -13,6 +13,7 @@ import (
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/node"
+	"tuvalo.example/spectator/internal/objectstore"
 )
 
 const (
@@ -38,6 +39,8 @@ type Config struct {
 	Matches       int           `default:"3" help:"Number of live demo matches."`
 	MatchDuration time.Duration `default:"5m" help:"Length of a demo match. Each is deleted when its successor ends."`
 	Credentials   string        `placeholder:"DIR" help:"Directory from 'tuvalo credentials'. Enables TLS and tokens; required for any address but loopback."`
+
+	ObjectStore objectstore.Config `embed:""`
 }
 
 // addresses are the public addresses that flags choose.
@@ -88,6 +91,9 @@ func (c *Config) buildSpec(binary string, listen addresses) localcluster.Spec {
 			// Chromium's exception for an untrusted certificate covers all ports that present it.
 			if c.Credentials != "" {
 				spec.Arguments = append(spec.Arguments, "--public-cert="+filepath.Join(c.Credentials, string(cluster.RoleRelay), "node.pem"))
+			}
+			if spec.Role == cluster.RoleCoordinator || spec.Role == cluster.RoleArchive {
+				spec.Arguments = append(spec.Arguments, c.ObjectStore.FormatArguments()...)
 			}
 			switch spec.Role {
 			case cluster.RoleCoordinator:

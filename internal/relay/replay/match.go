@@ -79,7 +79,7 @@ func (t *matchTracker) applyLookup(found cluster.MatchRecord, err error) error {
 	case err != nil && protocol.AsError(err).IsRetryable():
 	case err != nil:
 		t.err = err
-	case len(found.Archives) == 0 && found.Key().SharesStream(t.key):
+	case len(found.Archives) == 0 && !found.IsStored() && found.Key().SharesStream(t.key):
 		// The URL token proves that the match has a recording, so this record is stale.
 	case found.Key() != t.key:
 		t.err = protocol.Errorf(protocol.CodeUnknownMatch, "the ID %s now belongs to another match", found.Match)

@@ -1,0 +1,150 @@
+package objecttier
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/node/wait"
+	"tuvalo.example/spectator/internal/objectstore"
+	"tuvalo.example/spectator/internal/objectstore/bucket"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// purgeInterval is how soon one coordinator finds the deletions that another has left incomplete.
+	purgeInterval = 30 * time.Second
+	// expiryInterval separates the passes that find nothing to expire, each of which costs a request.
+	expiryInterval = time.Second
+	// maxUptimeLead exceeds what the end of a match can be ahead of an uptime that a pass has read.
+	maxUptimeLead = time.Minute
+)
+
+// PurgeMatch deletes a match whose record is deleted from the object store.
+// An upload can be in progress at any time after the end, so every match gets a tombstone.
+func (t *Tier) PurgeMatch(ctx context.Context, match store.Match) error {
+	err := t.bucket.GetProbeError()
+	if err == nil && len(t.listOwned()) == 0 {
+		err = errors.New("the coordinator does not know its directory yet")
+	} else if err == nil {
+		err = t.bucket.DeleteMatch(ctx, match.Key(), match.EndedAt)
+	}
+	if err != nil {
+		t.hasFailedPurge.Store(true)
+		return protocol.Errorf(protocol.CodeUnavailable,
+			"match %q is deleted, but the object store has not stored that yet; repeat it (%v)", match.Match, err)
+	}
+	if match.NeedsPurge && t.Store.FinishPurge(ctx, match) != nil {
+		t.hasFailedPurge.Store(true)
+	}
+	return nil
+}
+
+// newPurgePass returns the pass over the deleted records, whose number is bounded while the object store works.
+func (t *Tier) newPurgePass() pass {
+	var dueAt time.Duration
+	return func(ctx context.Context) (skippedCount int, err error) {
+		isDue := t.GetRank() == 0 && clock.Now() >= dueAt
+		if !t.hasFailedPurge.Swap(false) && !isDue && t.purges.getFailure() == nil {
+			return 0, errPassOmitted
+		}
+		query := cluster.ListQuery{States: []protocol.MatchState{protocol.MatchDeleted}}
+		err = t.visitMatches(ctx, query, t.isAvailable, func(match store.Match) {
+			if !match.NeedsPurge || !t.purges.startTask(ctx, match.Key(), func() error { return t.PurgeMatch(ctx, match) }) {
+				skippedCount++
+			}
+		})
+		if dueAt = clock.Now() + purgeInterval; err != nil {
+			t.hasFailedPurge.Store(true)
+		}
+		return skippedCount, err
+	}
+}
+
+// getMaxAge returns the lowest --retention-age that most archive nodes agree to, or 0. A node that is down agrees to none.
+func (t *Tier) getMaxAge() time.Duration {
+	reports := t.ListArchives()
+	var limits []time.Duration
+	for _, report := range reports {
+		if health := report.Load.Archive; report.Live && health != nil && health.Retention.MaxAge > 0 {
+			limits = append(limits, health.Retention.MaxAge)
+		}
+	}
+	slices.Sort(limits)
+	if majority := max(len(reports)/2+1, nodeapi.Quorum); len(limits) >= majority {
+		return limits[majority-1]
+	}
+	return 0
+}
+
+// ageLimit selects the matches that are older than maxAge both on the wall clock and on the uptime.
+type ageLimit struct {
+	endedBefore    time.Time
+	uptime, maxAge time.Duration
+}
+
+func (l ageLimit) isExceeded(endedAt time.Time, endUptime time.Duration) bool {
+	if endUptime > l.uptime+maxUptimeLead { // it is that of an earlier etcd, so the age counts from the start of this one
+		endUptime = 0
+	}
+	return endedAt.Before(l.endedBefore) && l.uptime-endUptime > l.maxAge
+}
+
+// expireMatches is a pass over the part of the index by end time that is older than the limit.
+func (t *Tier) expireMatches(ctx context.Context) (skippedCount int, err error) {
+	limit := ageLimit{maxAge: t.getMaxAge()}
+	if limit.maxAge == 0 || wait.Sleep(ctx, expiryInterval) != nil || t.MayLackRecords() {
+		return 0, nil
+	}
+	if limit.uptime, err = t.Store.ReadUptime(ctx); err != nil || limit.uptime <= limit.maxAge {
+		return 0, err
+	}
+	limit.endedBefore = time.Now().Add(-limit.maxAge)
+	for _, directory := range t.listOwned() {
+		for after := cluster.FormatEndCursor(limit.endedBefore, ""); after != ""; {
+			var ends []bucket.End
+			if ends, after, err = t.bucket.ListEnds(ctx, directory, after, objectstore.MaxPageSize); err != nil {
+				return skippedCount, err
+			}
+			for _, end := range ends {
+				if !t.isWorker() || t.MayLackRecords() || t.getMaxAge() != limit.maxAge {
+					return skippedCount, errPassOmitted
+				} else if end.IsKept || !limit.isExceeded(end.EndedAt, end.Uptime) ||
+					!t.expiries.startTask(ctx, end.Key, func() error { return t.expireMatch(ctx, end, limit) }) {
+					skippedCount++
+				}
+			}
+		}
+	}
+	return skippedCount, nil
+}
+
+// expireMatch decides by the record, because end may be outdated.
+func (t *Tier) expireMatch(ctx context.Context, end bucket.End, limit ageLimit) error {
+	match, guard, err := t.LookUpKey(ctx, end.Key)
+	if err != nil {
+		return err
+	} else if match.Revision == 0 { // a deletion has stopped halfway, or a late write has followed it
+		if isDeleted, err := t.bucket.HasTombstone(ctx, end.Key); !isDeleted {
+			return err
+		}
+		return t.bucket.DeleteMatch(ctx, end.Key, end.EndedAt)
+	}
+	// A record in etcd may be older than the bucket's, and is released soon.
+	if match.Revision != store.ReleasedRevision || !t.bucket.IsOwned(match.Object.Directory) ||
+		match.IsKept() || !limit.isExceeded(match.EndedAt, match.EndMark.Uptime) {
+		return nil
+	}
+	if match, err = t.Store.RecallMatch(ctx, match, guard); err == nil {
+		err = t.DeleteMatch(ctx, match)
+	}
+	if err == nil {
+		t.Logger.Info("match deleted by retention", "match", end.Key, "object_store", true)
+	}
+	return err
+}

@@ -1,0 +1,122 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/protocol"
+)
+
+// etcd keeps four bytes of each match that only the object store has: a hash of its ID, in one of 65,536 shards.
+// That shows which IDs are taken while the object store does not answer. See journal/object-store.md.
+const (
+	releasedPrefix  = "objects/ids/"
+	directoryPrefix = "objects/directories/"
+	idHashSize      = 4
+)
+
+// ReleasedRevision is the Revision of a record that only the object store has. No write accepts it before RecallMatch.
+const ReleasedRevision = -1
+
+// ReleaseGuard is the shard of one ID. Every release and every recall of that ID changes its Revision.
+type ReleaseGuard struct {
+	Revision    int64
+	key         string
+	hash        []byte
+	otherHashes []byte
+	// HasID is true if this cluster has released a match with the ID. It can be false after etcd has lost data.
+	HasID bool
+}
+
+// ReadReleaseGuard takes the ID under which a match was created.
+func (s *Store) ReadReleaseGuard(ctx context.Context, id string) (ReleaseGuard, error) {
+	hash := binary.BigEndian.AppendUint64(nil, xxhash.Sum64String(id))
+	guard := ReleaseGuard{key: fmt.Sprintf("%s%s%x", s.config.Prefix, releasedPrefix, hash[:2]), hash: hash[len(hash)-idHashSize:]}
+	response, err := s.executeOperation(ctx, clientv3.OpGet(guard.key))
+	if err != nil || len(response.Get().Kvs) == 0 {
+		return guard, err
+	}
+	shard := response.Get().Kvs[0]
+	guard.Revision = shard.ModRevision
+	for stored := range slices.Chunk(shard.Value, idHashSize) {
+		if slices.Equal(stored, guard.hash) {
+			guard.HasID = true
+		} else {
+			guard.otherHashes = append(guard.otherHashes, stored...)
+		}
+	}
+	return guard, nil
+}
+
+func (g *ReleaseGuard) newWrite(hasID bool) clientv3.Op {
+	if hasID {
+		return clientv3.OpPut(g.key, string(g.otherHashes)+string(g.hash))
+	}
+	return clientv3.OpPut(g.key, string(g.otherHashes))
+}
+
+// ReleaseMatch removes a record that the object store has, or returns ErrConflict if match.Revision is not current.
+func (s *Store) ReleaseMatch(ctx context.Context, match Match) error {
+	guard, err := s.ReadReleaseGuard(ctx, match.Key().Name())
+	if err != nil {
+		return err
+	}
+	historyKey, liveKey := s.config.Prefix+historyPrefix+match.Match, s.config.Prefix+livePrefix+match.Match
+	conditions := []clientv3.Cmp{hasRevision(historyKey, match.Revision), hasRevision(guard.key, guard.Revision)}
+	match.Revision, err = s.commitTransaction(ctx, conditions,
+		clientv3.OpDelete(historyKey), clientv3.OpDelete(liveKey), guard.newWrite(guard.HasID || !match.IsRenamed()))
+	if err == nil {
+		match.State = protocol.MatchDeleted
+		s.applyOwnWrite(match)
+	}
+	return err
+}
+
+// RecallMatch stores a released record again, with its RecordVersion and without events. guard must have been read before
+// the record. The result is ErrConflict if the ID is taken, or if the record may have changed since.
+func (s *Store) RecallMatch(ctx context.Context, match Match, guard ReleaseGuard) (Match, error) {
+	match.Revision, match.RecordVersion = 0, match.RecordVersion-1
+	write := guard.newWrite(guard.HasID && match.IsRenamed())
+	return s.putMatch(ctx, match, []clientv3.Op{write}, hasRevision(guard.key, guard.Revision))
+}
+
+// FinishPurge clears match.NeedsPurge, and keeps the RecordVersion that the deletion has reported.
+func (s *Store) FinishPurge(ctx context.Context, match Match) error {
+	match.NeedsPurge, match.RecordVersion = false, match.RecordVersion-1
+	_, err := s.putMatch(ctx, match, nil)
+	return err
+}
+
+// FormatAlias returns the ID of a match whose own ID belongs to another incarnation.
+func FormatAlias(key cluster.MatchKey) string { return formatAlias(key) }
+
+// ListDirectories returns the directories that this cluster owns in the object store, the oldest first.
+func (s *Store) ListDirectories(ctx context.Context) (directories []string, err error) {
+	prefix := s.config.Prefix + directoryPrefix
+	response, err := s.executeOperation(ctx,
+		clientv3.OpGet(prefix, clientv3.WithPrefix(), clientv3.WithSort(clientv3.SortByCreateRevision, clientv3.SortAscend)))
+	if err != nil {
+		return nil, err
+	}
+	for _, pair := range response.Get().Kvs {
+		directories = append(directories, string(pair.Key[len(prefix):]))
+	}
+	return directories, nil
+}
+
+// AddDirectory is idempotent. With isFirst, it returns ErrConflict if the cluster has a directory.
+func (s *Store) AddDirectory(ctx context.Context, directory string, isFirst bool) error {
+	prefix := s.config.Prefix + directoryPrefix
+	var conditions []clientv3.Cmp
+	if isFirst {
+		conditions = append(conditions, hasRevision(prefix, 0).WithPrefix())
+	}
+	_, err := s.commitTransaction(ctx, conditions, clientv3.OpPut(prefix+directory, ""))
+	return err
+}

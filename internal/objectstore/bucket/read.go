@@ -1,0 +1,129 @@
+package bucket
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/maypok86/otter/v2"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/objectstore"
+	"tuvalo.example/spectator/protocol"
+)
+
+// FindByID returns the matches that were created under id and are not deleted, those of owned directories first.
+func (b *Bucket) FindByID(ctx context.Context, id string) ([]Record, error) {
+	if protocol.ValidateMatchID(id) != nil {
+		return nil, nil
+	}
+	return b.findRecords(ctx, id+separator)
+}
+
+// FindByKey returns nil if the bucket lacks the match, or if it is deleted.
+func (b *Bucket) FindByKey(ctx context.Context, key cluster.MatchKey) (*Record, error) {
+	if protocol.ValidateMatchID(key.Name()) != nil {
+		return nil, nil
+	}
+	records, err := b.findRecords(ctx, key.Name()+formatSuffix(key))
+	if len(records) == 0 {
+		return nil, err
+	}
+	return &records[0], nil
+}
+
+// findRecords returns the latest record of each key whose names start with prefix, from the first directory that has one.
+func (b *Bucket) findRecords(ctx context.Context, prefix string) (records []Record, err error) {
+	directories, err := b.ListDirectories(ctx)
+	if err != nil {
+		return nil, err
+	}
+	seenKeys := map[cluster.MatchKey]bool{"": true}
+	for _, directory := range directories {
+		names, _, err := b.Client.ListNames(ctx, directory+recordPrefix+prefix, "", math.MaxInt)
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range slices.Backward(names) {
+			if key := parseRecordName(directory, name); !seenKeys[key] {
+				seenKeys[key] = true
+				if match, err := b.readRecord(ctx, directory, key, name); err != nil {
+					return nil, err
+				} else if match != nil {
+					records = append(records, *match)
+				}
+			}
+		}
+	}
+	return records, nil
+}
+
+// readRecord returns nil if the match is deleted.
+func (b *Bucket) readRecord(ctx context.Context, directory string, key cluster.MatchKey, name string) (*Record, error) {
+	if isDeleted, err := b.HasTombstone(ctx, key, directory); isDeleted || err != nil {
+		return nil, err
+	}
+	encoded, err := b.records.Get(ctx, name, otter.LoaderFunc[string, []byte](func(ctx context.Context, name string) ([]byte, error) {
+		return b.Client.ReadObject(ctx, name, maxRecordSize)
+	}))
+	if errors.Is(err, objectstore.ErrNotFound) { // a full bucket deletes it before it has room for the tombstone
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	var match Record
+	// A record that named another directory could make its owner write there.
+	if json.Unmarshal(encoded, &match) != nil || !match.IsReleased() || !match.IsFinished() || formatRecordName(&match) != name {
+		b.records.Invalidate(name)
+		return nil, fmt.Errorf("the object %q is not the record of match %q", name, key)
+	}
+	return &match, nil
+}
+
+// HasTombstone reports whether this cluster, or the owner of one of directories, has deleted the match.
+func (b *Bucket) HasTombstone(ctx context.Context, key cluster.MatchKey, directories ...string) (bool, error) {
+	for _, directory := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(b.listOwned(), directories)))) {
+		if isDeleted, err := b.hasObject(ctx, formatKeyPrefix(directory, tombstonePrefix, key)); isDeleted || err != nil {
+			return isDeleted, err
+		}
+	}
+	return false, nil
+}
+
+// ListIDs returns, in order, the original IDs in directory that start with prefix and follow after. It reads limit names,
+// which may repeat an ID. next is the after of the following page, or empty on the last.
+func (b *Bucket) ListIDs(ctx context.Context, directory, prefix, after string, limit int) (ids []string, next string, err error) {
+	start := directory + recordPrefix
+	names, hasMore, err := b.Client.ListNames(ctx, start+prefix, start+formatAfter(after), limit)
+	for _, name := range names {
+		if key := parseRecordName(directory, name); key != "" {
+			ids = append(ids, key.Name())
+		}
+	}
+	if ids = slices.Compact(ids); hasMore && len(ids) > 0 {
+		next = ids[len(ids)-1]
+	}
+	return ids, next, err
+}
+
+// ListEnds is ListIDs for the entries whose cursors follow after, the newest first. It returns the latest of each key.
+func (b *Bucket) ListEnds(ctx context.Context, directory, after string, limit int) (ends []End, next string, err error) {
+	start := directory + endPrefix
+	names, hasMore, err := b.Client.ListNames(ctx, start, start+formatAfter(after), limit)
+	for _, name := range names {
+		if end, isValid := parseEndName(directory, name); !isValid {
+			continue
+		} else if last := len(ends) - 1; last >= 0 && ends[last].Key == end.Key && ends[last].Cursor == end.Cursor {
+			ends[last] = end
+		} else {
+			ends = append(ends, end)
+		}
+	}
+	if hasMore && len(ends) > 0 {
+		next = ends[len(ends)-1].Cursor
+	}
+	return ends, next, err
+}

@@ -1,0 +1,105 @@
+package bucket
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/objectstore"
+)
+
+// ErrDeleted is the result of PutRecord for a match that has a tombstone.
+var ErrDeleted = errors.New("the object store has a tombstone of the match")
+
+// HasFrames reports whether the object of the match with key exists, and has its size.
+func (b *Bucket) HasFrames(ctx context.Context, key cluster.MatchKey, object *cluster.StoredObject) (bool, error) {
+	size, err := b.Client.GetSize(ctx, FormatFramesName(key, object))
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return false, nil
+	}
+	return size == object.Size, err
+}
+
+// PutRecord makes a stored match, or a later version of it, known to every reader of the bucket.
+func (b *Bucket) PutRecord(ctx context.Context, match Record) error {
+	match.MatchRecord = match.ToReleased()
+	key, directory, endName := match.Key(), match.Object.Directory, formatEndName(&match)
+	if !b.IsOwned(directory) {
+		return fmt.Errorf("match %q is in the directory %s of another cluster", key, directory)
+	}
+	encoded, _ := json.Marshal(&match) // its times were decoded from JSON
+	if err := b.Client.PutObject(ctx, formatRecordName(&match), encoded); err != nil {
+		return err
+	} else if err := b.Client.PutObject(ctx, endName, nil); err != nil {
+		return err
+	}
+	// A deletion writes its tombstone before it lists the objects, so one of the two sees the other.
+	if isDeleted, err := b.HasTombstone(ctx, key, directory); err != nil {
+		return err
+	} else if isDeleted {
+		return cmp.Or(b.deleteObjects(ctx, directory, key, match.EndedAt), ErrDeleted)
+	} else if match.KeepVersion == 0 {
+		return nil
+	}
+	return b.deleteSelected(ctx, formatEndPrefix(directory, key, match.EndedAt), func(name string) bool { return name < endName })
+}
+
+// DeleteOtherUploads frees what failed or repeated uploads of the match with key have left beside object.
+// It fails if object is absent, because another upload may then have replaced it.
+func (b *Bucket) DeleteOtherUploads(ctx context.Context, key cluster.MatchKey, object *cluster.StoredObject) error {
+	prefix, ownName := formatKeyPrefix(object.Directory, framesPrefix, key), FormatFramesName(key, object)
+	names, _, err := b.Client.ListNames(ctx, prefix, "", math.MaxInt)
+	if err != nil || !slices.Contains(names, ownName) {
+		return cmp.Or(err, fmt.Errorf("the object store does not list %q", ownName))
+	}
+	for _, name := range names {
+		if name != ownName {
+			err = cmp.Or(err, b.Client.DeleteObject(ctx, name))
+		}
+	}
+	return cmp.Or(err, b.Client.AbortUploads(ctx, prefix))
+}
+
+// DeleteMatch deletes the match with key from the owned directories for good, also if its upload is still in progress.
+func (b *Bucket) DeleteMatch(ctx context.Context, key cluster.MatchKey, endedAt time.Time) error {
+	for _, directory := range b.listOwned() {
+		name := formatKeyPrefix(directory, tombstonePrefix, key)
+		err := b.Client.PutObject(ctx, name, nil)
+		if err != nil && b.deleteObjects(ctx, directory, key, endedAt) == nil { // a full bucket may have room now
+			err = b.Client.PutObject(ctx, name, nil)
+		}
+		if err != nil {
+			return err
+		} else if err := b.deleteObjects(ctx, directory, key, endedAt); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// deleteObjects removes the entry of the index last, so that retention finds what a crash leaves.
+func (b *Bucket) deleteObjects(ctx context.Context, directory string, key cluster.MatchKey, endedAt time.Time) error {
+	frames := formatKeyPrefix(directory, framesPrefix, key)
+	for _, prefix := range []string{formatKeyPrefix(directory, recordPrefix, key), frames, formatEndPrefix(directory, key, endedAt)} {
+		if err := b.deleteSelected(ctx, prefix, func(string) bool { return true }); err != nil {
+			return err
+		}
+	}
+	return b.Client.AbortUploads(ctx, frames)
+}
+
+func (b *Bucket) deleteSelected(ctx context.Context, prefix string, isSelected func(name string) bool) error {
+	names, _, err := b.Client.ListNames(ctx, prefix, "", math.MaxInt)
+	for _, name := range names {
+		if err == nil && isSelected(name) {
+			err = b.Client.DeleteObject(ctx, name)
+		}
+	}
+	return err
+}

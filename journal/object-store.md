@@ -1,0 +1,58 @@
+# Recordings in an object store
+
+**Problem.** Thirty days of the peak are 8.64 million matches and 1.6 PB, which three copies on disks triple. Their records also broke etcd: with 8.64 million,
+a coordinator needed 6.5 GiB and 27 of 40 starts failed. So both the frames and the records must leave the cluster, and every guarantee about a replay, a `keep`,
+a deletion or an ID must hold without them. [The format](../internal/objectstore/bucket/README.md) has the result. The options below were compared by reasoning, unless they have numbers.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who reads the bucket for a replay? | The archive nodes, behind the API that relays already use. The relay changed by five lines, so the spectator delay, the limits of URL tokens and every ETag hold by construction. A node with a tombstone answers from the bucket, so a download needs no switch | The relays, as first planned. That saves a hop, but gives 120 hosts that face the internet the credentials for every recording, where today they need a signed URL for each |
+| How many objects? | One with all frames, one record and one entry by end time | One for each segment: 300 writes for a match instead of about 25 parts, and each deletion as many |
+| How is an object verified? | By the decision's digest while it is written, and by reading it back. That doubles the traffic to the store | Checksum trailers, which several servers refuse. The answer to a completion, which can be an error in a 200, or `NoSuchUpload` after a success |
+| What orders two changes of a released match? | etcd. The record returns there for the request, so preconditions, refusals and retries are the existing code | Conditional writes, which not every server has |
+| What do the nodes store on a release? | An ordinary tombstone. Compaction, repair, digests and the copying of tombstones stay as they are, and the import asks the bucket before it believes one | A second kind of tombstone. Four places copy tombstones by key alone, and each would have turned a release into a deletion |
+| Is an ID taken? | The bucket says, with a timeout of 200 ms, and etcd keeps four bytes for each released ID. That is 40 MB in 65,536 keys for ten million | A key for each ID, which is the index that filled the heap. Only the bucket, which in an outage must refuse every start or admit every reuse. Only the hashes, which need a scan of the bucket after each loss of etcd |
+| Whose recording is it? | That of a random directory, which etcd and a majority of the archive nodes name | A name derived from the credentials or addresses, which two clusters can share |
+| Which SDK? | The AWS SDK's S3 client alone. Without its `config` package it has no credential chain, so it cannot contact a metadata address | Its transfer manager, which has its own checksum setting and no read-back |
+
+## What cannot be distinguished
+
+A new cluster finds another's directory. Either that cluster is lost and this one replaces it, or it still runs with a longer retention. The safe default serves the recordings and changes none,
+until `--object-store-adopt`.
+
+A deletion finds no object. Either none was uploaded, or a paused coordinator is about to write the record. So every deletion stores a tombstone in the bucket, and is not confirmed during an outage.
+
+## Wrong guesses
+
+- The first design wrote the record into the bucket before etcd knew the object. Two coordinators could then write one version with two objects, and the winner would remove the loser's
+  frames after the loser's record had replaced its own. etcd now chooses first.
+- A tombstone that must precede the removal of objects makes a full bucket impossible to empty. The objects now go anyway, because etcd has the deletion.
+- SeaweedFS lists names beyond the prefix if `start-after` follows it. The first test of pages found that, before any deletion used such a list.
+- SeaweedFS accepts one write and then delays all others until 15 s after its start. The test server counted as ready too early, and the first tests took 30 to 55 s each.
+- `tuvalo backup` took a cluster whose matches had all moved for one that had lost them, and refused to replace the previous file.
+
+## Measurements
+
+SeaweedFS 4.18 and the whole cluster shared three cores, over loopback. Each figure is one run. The matches have one frame, and the cluster has one coordinator.
+
+| Matches in the bucket | 300 | 20,000 |
+|---|---|---|
+| The newest 100, p50 / p99 in ms | 51 / 94 | 63 / 111 |
+| 100 by ID from a random one | 54 / 88 | 74 / 135 |
+| Search by a prefix | 5 / 10 | 10 / 22 |
+| Replay ticket | 3.5 / 7.8 | 7.3 / 14.3 |
+| Start | 3.7 / 10.7 | 5.0 / 17.4 |
+| Deletions per second, 16 clients | 176 | 134 |
+
+After an outage, 200 small matches moved in 3.6 s, and 8 of 50 MB in 2.7 s, with TLS between the nodes and a proxy before the store.
+Filling took 4 ms for each match, so ten million were not tried. A request for a released match costs the same three requests at any size, but the server's own cost may grow.
+
+The tests stop one match at each request of a move and of a deletion, and then kill the coordinator, the archive nodes and the store, roll etcd back, or erase it.
+A model-written load also published, kept, deleted, listed and replayed for 100 s on three coordinators and four archive nodes, through 18 kills and 8 pauses of nodes, and one kill and 5 pauses
+of the store. All 769 remaining matches replayed whole there and on a new cluster, none of 130 deleted ones returned, and no object with frames was left over.
+
+## Costs
+
+- Each listed match costs a list, a check of its tombstone and a cached read. Trusting the index would save two, but a late write could then show a deleted match.
+- Tombstones stay for good, in the bucket and on the nodes.
+- A start waits for one list of the bucket, and a ticket for a released match for three requests.
