@@ -7,7 +7,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
+
+// ReceiveBatchInterval is the gro_flush_timeout of receive-batches.rules.
+const ReceiveBatchInterval = 4 * time.Millisecond
 
 //go:embed sysctl.conf
 var sysctlFile string

@@ -1,6 +1,8 @@
 package deploy
 
 import (
+	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +15,13 @@ func buildSysctls(values map[string]string) fstest.MapFS {
 		files[strings.ReplaceAll(name, ".", "/")] = &fstest.MapFile{Data: []byte(value + "\n")}
 	}
 	return files
+}
+
+func TestReceiveBatchIntervalIsThatOfTheRule(t *testing.T) {
+	rules, err := os.ReadFile("receive-batches.rules")
+	if expected := fmt.Sprintf(`ATTR{gro_flush_timeout}="%d"`, ReceiveBatchInterval); !strings.Contains(string(rules), expected) {
+		t.Errorf("receive-batches.rules lacks %s (error: %v)", expected, err)
+	}
 }
 
 func TestOnlyInsufficientValuesAreMissing(t *testing.T) {

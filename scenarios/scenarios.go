@@ -5,5 +5,5 @@ import "embed"
 
 // Files holds each scenario as NAME.yaml.
 //
-//go:embed main_job.yaml fast_viewers.yaml joins.yaml
+//go:embed main_job.yaml lossy_audience.yaml fast_viewers.yaml joins.yaml
 var Files embed.FS

@@ -13,19 +13,20 @@ import (
 )
 
 type capacityCommand struct {
-	Scenario string           `placeholder:"NAME|FILE" help:"What to scale: main_job, fast_viewers, joins or a scenario file. Default: main_job, or fast_viewers with --peer."`
+	Scenario string           `placeholder:"NAME|FILE" help:"What to scale: main_job, lossy_audience, fast_viewers, joins or a scenario file. Default: main_job, or fast_viewers with --peer."`
 	Binary   string           `placeholder:"PATH" help:"The tuvalo program. Default: the one beside this program."`
 	Baseline string           `type:"existingfile" placeholder:"PATH" help:"Also measure this tuvalo program, alternately. Its late frames fail no trial."`
 	Peer     *capacity.System `enum:"nchan" placeholder:"nchan" help:"Also measure nginx with Nchan, alternately."`
 
 	IgnoreLateFrames      bool             `help:"Let no late frame of --binary fail a trial either. Earlier releases send a few at any load."`
 	Network               capacity.Network `enum:"wan,loopback,loopback-mtu1500" default:"wan" help:"Network to the viewers: wan, with real round trips; loopback; or loopback-mtu1500, with bbr for every server. Only loopback needs no root."`
-	NoHostSettings        bool             `help:"Give no server the settings of deploy/sysctl.conf. With --network loopback the host's own settings always apply."`
+	NoHostSettings        bool             `help:"Give no server the settings of deploy/. With --network loopback the host's own settings always apply."`
 	PeerCongestionControl string           `default:"reno" help:"TCP congestion control of the peer with --network wan and host settings. It holds more viewers with reno than with bbr."`
 
 	Runs        int                         `default:"3" help:"Number of searches per system."`
 	Guess       map[capacity.System]float64 `placeholder:"SYSTEM=N" help:"The expected viewers per core of tuvalo, baseline or nchan. A good guess saves trials."`
 	Viewers     int                         `placeholder:"N" help:"Run one trial with this many viewers in place of each search, and fail unless all pass."`
+	Phases      bool                        `help:"Print where each trial's time went."`
 	ServerCores []int                       `placeholder:"CORE" help:"Cores of the relays or the peer. Default: as many as the scenario has, with few device interrupts."`
 	OtherCores  []int                       `placeholder:"CORE" help:"Cores of everything else. Default: the rest."`
 	reportFlags
@@ -38,7 +39,7 @@ func (c *capacityCommand) buildOptions() capacity.Options {
 			NoHostSettings: c.NoHostSettings, Progress: os.Stderr,
 		},
 		Scenario: cmp.Or(c.Scenario, capacity.MainJob), Network: c.Network, Systems: []capacity.System{capacity.Tuvalo},
-		RunCount: c.Runs, Guesses: c.Guess, ViewerCount: c.Viewers, BaselineBinary: c.Baseline,
+		RunCount: c.Runs, Guesses: c.Guess, ViewerCount: c.Viewers, BaselineBinary: c.Baseline, PrintsPhases: c.Phases,
 		IgnoresLateFrames: c.IgnoreLateFrames, PeerCongestionControl: c.PeerCongestionControl,
 	}
 	if c.Baseline != "" {

@@ -19,7 +19,7 @@ type runFlags struct {
 	LogDirectory   string `name:"log-dir" placeholder:"DIR" help:"Keep the log of every node and worker in this directory."`
 	DataDirectory  string `name:"data-dir" placeholder:"DIR" help:"Create the run's temporary directory, which holds the archive, here. Default: the system's."`
 	NoPinning      bool   `name:"no-pin" help:"Do not pin relays to cores. Use it when other work shares the machine."`
-	NoHostSettings bool   `help:"In a scenario with kernel_link, do not give the nodes the settings of deploy/sysctl.conf."`
+	NoHostSettings bool   `help:"In a scenario with kernel_link, do not give the nodes the settings of deploy/."`
 }
 
 func (f *runFlags) loadScenario() (*scenario.Scenario, error) {

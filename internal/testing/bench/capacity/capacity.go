@@ -29,7 +29,7 @@ const (
 type Options struct {
 	// Runner.RelayCores are the cores of every system; selectServerCores has the default.
 	Runner runner.Options
-	// Scenario is MainJob, FastViewers, Joins or the path of a scenario file.
+	// Scenario is MainJob, LossyAudience, FastViewers, Joins or the path of a scenario file.
 	Scenario string
 	Network  Network
 	// Systems take turns in this order, one trial each, for RunCount searches.
@@ -45,6 +45,8 @@ type Options struct {
 	Guesses map[System]float64
 	// ViewerCount, if not 0, replaces each search with one trial.
 	ViewerCount int
+	// PrintsPhases adds where each trial's time went to Runner.Progress.
+	PrintsPhases bool
 }
 
 // Report is the JSON report of the capacity command.

@@ -120,7 +120,7 @@ func (j *trialJob) prepareNetwork() (*network.Namespace, error) {
 			settings = j.getSettings(j.PeerCongestionControl)
 		}
 		namespaces, err := network.CreateNamespaces([]network.Config{
-			{HostSettings: settings, ReceiveCores: j.Options.RelayCores, ModeratesInterrupts: true},
+			{HostSettings: settings, ReceiveCores: j.Options.RelayCores, PollInterval: j.Options.GetPollInterval()},
 		})
 		if err != nil {
 			return nil, err

@@ -91,6 +91,12 @@ func (r *nchanRun) execute(ctx context.Context) (*report.Shard, error) {
 		})
 		return err
 	})
+	shard.PinnedCores = map[string][]int{localcluster.FormatNodeID(cluster.RoleRelay, 0): r.server.cores}
+	group.Go(func() error {
+		cores := append(runner.ListCores(), r.server.cores...)
+		shard.Snapshots = monitor.NewKernel(nil).TakeSnapshots(ctx, r.clock, r.scenario.GetPhaseEnds(), cores)
+		return nil
+	})
 	group.Go(func() error {
 		usage, err := r.measureUsage(ctx)
 		shard.Usages = map[string]monitor.Usage{localcluster.FormatNodeID(cluster.RoleRelay, 0): usage}

@@ -29,6 +29,8 @@ type Trial struct {
 	CPUUtilization float64 `json:"cpu_utilization"`
 	// CPUMicroseconds is per offered viewer and encoded frame.
 	CPUMicroseconds float64 `json:"cpu_us_per_viewer_frame"`
+	// StolenShare is the part of all cores' time that the hypervisor withheld.
+	StolenShare float64 `json:"stolen_share"`
 	// RSSPeakMiB is that of the largest relay, or the sum over Nchan's workers.
 	RSSPeakMiB float64 `json:"rss_peak_mib"`
 	// Relays is keyed by relay:INDEX. Nchan is relay:0.
@@ -37,6 +39,7 @@ type Trial struct {
 	HostSettings  map[string]string                     `json:"host_settings"`
 	ViewerGroups  map[string]*checker.ViewerGroupReport `json:"viewer_groups"`
 	LoadGenerator checker.LoadGeneratorReport           `json:"load_generator"`
+	Phases        []report.Phase                        `json:"phases"`
 }
 
 func (b *benchmark) runTrial(ctx context.Context, system System, run, viewerCount int) (Trial, error) {
@@ -51,11 +54,14 @@ func (b *benchmark) runTrial(ctx context.Context, system System, run, viewerCoun
 	trial := Trial{
 		System: system, Run: run, ViewerCount: viewerCount, Valid: result.Valid,
 		Failures: listFailures(result, b.getIgnoredViolation(system)), Violations: result.Violations,
-		ViewerGroups: result.ViewerGroups, LoadGenerator: result.LoadGenerator,
+		ViewerGroups: result.ViewerGroups, LoadGenerator: result.LoadGenerator, Phases: result.Phases, StolenShare: result.GetStolenShare(),
 	}
 	trial.Passed = len(trial.Failures) == 0
 	trial.setUsage(source, result)
 	b.report.Trials = append(b.report.Trials, trial)
+	if b.PrintsPhases {
+		result.PrintPhases(b.Runner.Progress)
+	}
 	fmt.Fprintln(b.Runner.Progress, &trial)
 	return trial, nil
 }
@@ -117,7 +123,8 @@ func (t *Trial) String() string {
 		group := t.ViewerGroups[name]
 		fmt.Fprintf(&text, "%s frame age p50 %.0f p99 %.0f ms, ", name, getValue(group.FrameAgeP50Ms), getValue(group.FrameAgeP99Ms))
 	}
-	fmt.Fprintf(&text, "CPU %.0f%% (%.1f µs per viewer-frame), RSS %.0f MiB, ", 100*t.CPUUtilization, t.CPUMicroseconds, t.RSSPeakMiB)
+	fmt.Fprintf(&text, "CPU %.0f%% (%.1f µs per viewer-frame), RSS %.0f MiB, %.1f%% stolen, ",
+		100*t.CPUUtilization, t.CPUMicroseconds, t.RSSPeakMiB, 100*t.StolenShare)
 	if t.Passed {
 		return text.String() + "passed"
 	}

@@ -15,9 +15,10 @@ import (
 
 // The names of the embedded scenarios.
 const (
-	MainJob     = "main_job"
-	FastViewers = "fast_viewers"
-	Joins       = "joins"
+	MainJob       = "main_job"
+	LossyAudience = "lossy_audience"
+	FastViewers   = "fast_viewers"
+	Joins         = "joins"
 )
 
 // loadWorkload takes the name of an embedded scenario, or the path of a file with an extension.
@@ -25,7 +26,7 @@ func loadWorkload(name string) (source *scenario.Scenario, err error) {
 	if filepath.Ext(name) != "" {
 		source, err = scenario.Load(name)
 	} else if text, readError := scenarios.Files.ReadFile(name + ".yaml"); errors.Is(readError, fs.ErrNotExist) {
-		err = fmt.Errorf("--scenario is %q; expected %s, %s, %s or a .yaml file", name, MainJob, FastViewers, Joins)
+		err = fmt.Errorf("--scenario is %q; expected %s, %s, %s, %s or a .yaml file", name, MainJob, LossyAudience, FastViewers, Joins)
 	} else {
 		source, err = scenario.Parse(text)
 	}

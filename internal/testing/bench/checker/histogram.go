@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"tuvalo.example/spectator/internal/testing/bench/scenario"
 )
 
 const (
@@ -71,6 +73,38 @@ func (h *Histogram) GetQuantileMs(quantile float64) *float64 {
 		return nil
 	}
 	return new(toMilliseconds(h.getQuantile(quantile)))
+}
+
+// Distribution holds upper bounds of the quantiles of a duration.
+type Distribution struct {
+	P50Ms float64 `json:"p50_ms"`
+	P90Ms float64 `json:"p90_ms"`
+	P99Ms float64 `json:"p99_ms"`
+	MaxMs float64 `json:"max_ms"`
+}
+
+// getDistribution returns nil without values.
+func (h *Histogram) getDistribution() *Distribution {
+	if h.Counts == nil {
+		return nil
+	}
+	return &Distribution{*h.GetQuantileMs(0.5), *h.GetQuantileMs(0.9), *h.GetQuantileMs(0.99), toMilliseconds(h.Max)}
+}
+
+// PhaseHistograms has a Histogram for each phase of a run.
+type PhaseHistograms [scenario.PhaseCount]Histogram
+
+func (p *PhaseHistograms) merge(other *PhaseHistograms) {
+	for index := range p {
+		p[index].Merge(&other[index])
+	}
+}
+
+func (p *PhaseHistograms) listDistributions() (distributions [scenario.PhaseCount]*Distribution) {
+	for index := range p {
+		distributions[index] = p[index].getDistribution()
+	}
+	return distributions
 }
 
 func toMilliseconds(duration time.Duration) float64 {

@@ -175,6 +175,9 @@ func (j *judge) reportViewerGroups() {
 			FirstFrameMaxMs:   counters.FirstFrame.GetQuantileMs(1),
 			FirstFrameP99Ms:   counters.FirstFrame.GetQuantileMs(0.99),
 
+			FirstFrame: counters.FirstFrame.getDistribution(), ReconnectionFreeze: counters.ReconnectionFreeze.getDistribution(),
+			PhaseFrameAges: counters.PhaseFrameAges.listDistributions(),
+
 			GapRatio:               divide(counters.GapTime.Seconds(), counters.MediaTime.Seconds()),
 			OtherSiteFrameRatio:    divide(float64(counters.OtherSiteFrames), float64(counters.FramesReceived)),
 			ConnectionAttemptCount: counters.AttemptCount, ReconnectCount: counters.ReconnectCount,
@@ -185,7 +188,7 @@ func (j *judge) reportViewerGroups() {
 		ages := &counters.FrameAge
 		j.verdict.Relays[relay] = &RelayReport{
 			FrameAgeP50Ms: ages.GetQuantileMs(0.5), FrameAgeP99Ms: ages.GetQuantileMs(0.99), FrameAgeP999Ms: ages.GetQuantileMs(0.999),
-			ViewerCounts: counters.ViewerCounts,
+			ViewerCounts: counters.ViewerCounts, PhaseFrameAges: counters.PhaseFrameAges.listDistributions(),
 		}
 	}
 }
@@ -217,6 +220,7 @@ func (j *judge) reportMatchGroups() {
 		report.SavedRatio = divide(float64(report.FramesSaved), float64(report.FramesEncoded))
 		report.SaveLatencyP99Ms, report.MeanBitrateKbps = saveLatency.GetQuantileMs(0.99), divide(encodedKilobits, seconds)
 		report.SaveLatencyOutsideFaultsP99Ms = saveLatencyOutsideFaults.GetQuantileMs(0.99)
+		report.SaveLatency = saveLatency.getDistribution()
 		j.verdict.MatchGroups[group.Name] = report
 	}
 }

@@ -44,17 +44,18 @@ type Receipt struct {
 // Recorder checks one viewer's frames as they arrive. Recorders that share a
 // Result belong to one goroutine.
 type Recorder struct {
-	viewer    *population.Viewer
-	result    *Result
-	counters  *GroupCounters
-	digests   *Digests
-	record    ViewerRecord
-	isFast    bool
-	relayAges *Histogram // of the current relay; nil unless isFast
+	viewer        *population.Viewer
+	result        *Result
+	counters      *GroupCounters
+	digests       *Digests
+	record        ViewerRecord
+	isFast        bool
+	relayCounters *RelayCounters // of the current relay; nil unless isFast
 
 	connection              Connection
 	hasAnswer               bool
 	isConnected             bool
+	hasNewConnection        bool // since the last frame presented
 	previous, previousAudio Frame
 	highestEpoch            uint32
 	references              [referenceHistory]protocol.FrameID // newest first
@@ -104,9 +105,9 @@ func (r *Recorder) RecordConnect(now time.Duration, relay, cause string) {
 		}
 	}
 	r.connection, r.isConnected = Connection{At: now.Truncate(time.Millisecond), Relay: relay, Cause: cause}, true
-	r.record.Connections = append(r.record.Connections, r.connection)
+	r.record.Connections, r.hasNewConnection = append(r.record.Connections, r.connection), true
 	if r.isFast {
-		r.relayAges = &r.result.getRelay(relay).FrameAge
+		r.relayCounters = r.result.getRelay(relay)
 	}
 }
 
@@ -196,15 +197,22 @@ func (r *Recorder) checkStructure(receipt *Receipt) {
 
 func (r *Recorder) checkAge(receipt *Receipt) {
 	age := receipt.ArrivedAt - receipt.CapturedAt
-	if receipt.ArrivedAt >= max(r.viewer.Warmup, r.connection.At+catchUpPeriod) {
-		r.counters.FrameAge.Add(age - r.viewer.Link.RTT/2)
-		if r.relayAges != nil {
-			r.relayAges.Add(age - r.viewer.Link.RTT/2)
+	if receipt.ArrivedAt >= r.connection.At+catchUpPeriod {
+		r.countAge(receipt.ArrivedAt, age, &r.counters.FrameAge, &r.counters.PhaseFrameAges)
+		if relay := r.relayCounters; relay != nil {
+			r.countAge(receipt.ArrivedAt, age, &relay.FrameAge, &relay.PhaseFrameAges)
 		}
 	}
 	if age > maxFrameAge {
 		r.counters.StaleArrivals++
 		r.checkStaleArrival(receipt)
+	}
+}
+
+func (r *Recorder) countAge(now, age time.Duration, afterWarmup *Histogram, byPhase *PhaseHistograms) {
+	age -= r.viewer.Link.RTT / 2
+	if byPhase[r.viewer.PhaseEnds.FindIndex(now)].Add(age); now >= r.viewer.Warmup {
+		afterWarmup.Add(age)
 	}
 }
 
@@ -214,13 +222,15 @@ func (r *Recorder) recordPresentation(receipt *Receipt) {
 		r.record.First, r.firstPresentedAt = receipt.FrameID, receipt.ArrivedAt
 		r.startAudioCount(receipt.CapturedAt)
 	} else {
-		r.recordFreeze(receipt.ArrivedAt)
+		if r.recordFreeze(receipt.ArrivedAt); r.hasNewConnection {
+			r.counters.ReconnectionFreeze.Add(receipt.ArrivedAt - r.presentedAt)
+		}
 		r.recordMediaTime(receipt.Timestamp - r.lastTimestamp)
 		if !r.followsLastPresented(receipt) {
 			r.recordGap(receipt.FrameID, receipt.ArrivedAt)
 		}
 	}
-	r.lastPresented, r.presentedAt = receipt.FrameID, receipt.ArrivedAt
+	r.lastPresented, r.presentedAt, r.hasNewConnection = receipt.FrameID, receipt.ArrivedAt, false
 	r.lastCapturedAt, r.lastTimestamp, r.discardedCount = receipt.CapturedAt, receipt.Timestamp, 0
 	if receipt.CapturedAt < getLossHorizon(r.viewer) {
 		r.record.PresentedCount++

@@ -26,7 +26,8 @@ type Result struct {
 // RelayCounters are the mergeable measurements of one relay.
 type RelayCounters struct {
 	// FrameAge covers fast viewers only: a weak viewer's frame age describes its link.
-	FrameAge Histogram
+	FrameAge       Histogram
+	PhaseFrameAges PhaseHistograms
 	// ViewerCounts maps each whole second of run time to the number of viewers whose
 	// frames the relay carried then. A standby connection does not count.
 	ViewerCounts map[int]int
@@ -49,6 +50,10 @@ type GroupCounters struct {
 	FramesPresented      int
 	WatchTime            time.Duration
 	FrameAge, FirstFrame Histogram
+	// PhaseFrameAges includes the warmup.
+	PhaseFrameAges PhaseHistograms
+	// ReconnectionFreeze holds the times between a viewer's last frame on one connection and its first on the next.
+	ReconnectionFreeze Histogram
 	// GapTime is the part of MediaTime in gaps between pictures.
 	MediaTime, GapTime time.Duration
 	// MaxAnswerTime is the longest time from a join to the first frame or notice of a full service.
@@ -128,6 +133,7 @@ func (r *Result) Merge(other *Result) {
 	for relay, counters := range other.Relays {
 		merged := r.getRelay(relay)
 		merged.FrameAge.Merge(&counters.FrameAge)
+		merged.PhaseFrameAges.merge(&counters.PhaseFrameAges)
 		for second, count := range counters.ViewerCounts {
 			merged.ViewerCounts[second] += count
 		}
@@ -165,6 +171,8 @@ func (g *GroupCounters) merge(other *GroupCounters) {
 	g.MediaTime += other.MediaTime
 	g.GapTime += other.GapTime
 	g.FrameAge.Merge(&other.FrameAge)
+	g.PhaseFrameAges.merge(&other.PhaseFrameAges)
+	g.ReconnectionFreeze.Merge(&other.ReconnectionFreeze)
 	g.FirstFrame.Merge(&other.FirstFrame)
 	if other.Freeze.Max > g.Freeze.Max {
 		g.LongestFreeze = other.LongestFreeze

@@ -1,5 +1,7 @@
 package checker
 
+import "tuvalo.example/spectator/internal/testing/bench/scenario"
+
 // Verdict holds the parts of the report that follow from the clients' records. A
 // nil figure, null in JSON, had no sample.
 type Verdict struct {
@@ -49,6 +51,11 @@ type ViewerGroupReport struct {
 	// OtherSiteFrameRatio is the share of FramesReceived that came from relays outside the viewer's site.
 	OtherSiteFrameRatio float64 `json:"other_site_frame_ratio"`
 
+	FirstFrame *Distribution `json:"first_frame"`
+	// ReconnectionFreeze is the time from a viewer's last frame on one connection to its first on the next.
+	ReconnectionFreeze *Distribution                      `json:"reconnection_freeze"`
+	PhaseFrameAges     [scenario.PhaseCount]*Distribution `json:"-"`
+
 	// LateCount and FastFrameLossCount are the group's shares of those violations.
 	LateCount          int `json:"late_count"`
 	FastFrameLossCount int `json:"fast_frame_loss_count"`
@@ -75,7 +82,8 @@ type MatchGroupReport struct {
 	TargetBitrateMinKbps   int      `json:"target_bitrate_min_kbps"`
 	TargetBitrateFinalKbps int      `json:"target_bitrate_final_kbps"`
 
-	SaveLatencyOutsideFaultsP99Ms *float64 `json:"save_latency_outside_faults_p99_ms"`
+	SaveLatencyOutsideFaultsP99Ms *float64      `json:"save_latency_outside_faults_p99_ms"`
+	SaveLatency                   *Distribution `json:"save_latency"`
 }
 
 // RelayReport is what the viewers of one relay observed. Ages and losses cover the fast ones.
@@ -86,7 +94,8 @@ type RelayReport struct {
 	// FramesMissed counts each gap at the relay that was in use when it began.
 	FramesMissed int `json:"frames_missed"`
 	// ViewerCounts is RelayCounters.ViewerCounts.
-	ViewerCounts map[int]int `json:"-"`
+	ViewerCounts   map[int]int                        `json:"-"`
+	PhaseFrameAges [scenario.PhaseCount]*Distribution `json:"-"`
 }
 
 // LoadGeneratorReport bounds the delay that the load generator added to frame ages.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 )
 
 // Config holds the kernel settings of a namespace. The zero value changes none.
@@ -16,8 +17,8 @@ type Config struct {
 	// ReceiveCores, if set, process the packets that the namespace receives, as the cores of a
 	// real host do. Otherwise the sender's core does.
 	ReceiveCores []int
-	// ModeratesInterrupts gives ReceiveCores their packets in batches.
-	ModeratesInterrupts bool
+	// PollInterval, if not 0, makes each of ReceiveCores poll a queue of the device at this interval.
+	PollInterval time.Duration
 }
 
 // applyConfig runs inside the namespace, before its devices exist.

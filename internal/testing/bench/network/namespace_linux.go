@@ -115,7 +115,7 @@ func (n *Namespace) create(config Config) error {
 	}
 	attributes := netlink.NewLinkAttrs()
 	attributes.Name, attributes.MTU = n.DeviceName, clientMTU
-	if config.ModeratesInterrupts {
+	if config.PollInterval > 0 {
 		attributes.NumRxQueues, attributes.NumTxQueues = len(config.ReceiveCores), len(config.ReceiveCores)
 	}
 	pair := netlink.NewVeth(attributes)
@@ -123,13 +123,16 @@ func (n *Namespace) create(config Config) error {
 	if err := netlink.LinkAdd(pair); err != nil {
 		return fmt.Errorf("add a veth pair: %w", err)
 	}
+	if config.PollInterval == 0 {
+		return n.connectToHub()
+	}
+	return n.connectWithPolling(config)
+}
+
+// connectToHub starts both ends of the veth pair.
+func (n *Namespace) connectToHub() error {
 	if _, err := configureDevice(n.DeviceName, hubAddress, n.Address); err != nil {
 		return err
-	}
-	if config.ModeratesInterrupts {
-		if err := n.moderateInterrupts(n.DeviceName); err != nil {
-			return err
-		}
 	}
 	return n.Do(func() error {
 		deviceIndex, err := configureDevice(n.DeviceName, n.Address, hubAddress)

@@ -28,9 +28,9 @@ type Namespace struct {
 	Address netip.Addr
 	// DeviceName is the device that leads to all peers, in a namespace of CreateNamespaces.
 	DeviceName string
-	// HostSettings holds the entries of Config.HostSettings that the namespace accepted.
+	// HostSettings holds the entries of Config.HostSettings that the namespace accepted, and the device's gro_flush_timeout.
 	HostSettings map[string]string
-	// LacksModeration is true if Config.ReceiveCores have no interrupt moderation, which needs root.
+	// LacksModeration is true if Config.PollInterval has no effect, because it needs root.
 	LacksModeration bool
 
 	// descriptor refers to the namespace; 0 means that of this process.

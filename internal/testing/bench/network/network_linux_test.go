@@ -59,14 +59,22 @@ func requireUnimpaired(t *testing.T, description string, sender, receiver net.Co
 	}
 }
 
+// rerunIsolated runs the test again in an empty network namespace, and returns false in that process.
+func rerunIsolated(t *testing.T) bool {
+	if IsIsolated() {
+		return false
+	}
+	testenv.RequireRoot(t)
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	requireNoError(t, IsolateCommand(command))
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	return true
+}
+
 func TestNamespaces(t *testing.T) {
-	if !IsIsolated() {
-		testenv.RequireRoot(t)
-		command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestNamespaces$")
-		requireNoError(t, IsolateCommand(command))
-		if output, err := command.CombinedOutput(); err != nil {
-			t.Fatalf("%v\n%s", err, output)
-		}
+	if rerunIsolated(t) {
 		return
 	}
 	nodes, err := CreateNamespaces(make([]Config, 3))

@@ -46,7 +46,9 @@ type Viewer struct {
 	JoinAt, LeaveAt time.Duration
 	// WaitTime is how long before JoinAt the viewer connects to a scheduled match.
 	WaitTime time.Duration
-	Warmup   time.Duration // the scenario's
+	// Warmup and PhaseEnds are the scenario's.
+	Warmup    time.Duration
+	PhaseEnds scenario.PhaseEnds
 	// InitialRelay is the index of the first connection's relay, or NormalPlacement.
 	InitialRelay int
 	// SiteRelays are the indexes of the relays in the viewer's site, or nil without sites.
@@ -196,7 +198,8 @@ func (p *Population) listSessions(groupIndex, slot int) []*Viewer {
 		viewer := &Viewer{
 			ID:    ID{GroupIndex: groupIndex, Slot: slot, Session: len(sessions)},
 			Group: group, Match: match, Link: drawLink(random, p.Scenario.Links[group.Link]),
-			JoinAt: max(arrival, matchStart), LeaveAt: min(matchEnd, end), Warmup: p.Scenario.Warmup,
+			JoinAt: max(arrival, matchStart), LeaveAt: min(matchEnd, end),
+			Warmup: p.Scenario.Warmup, PhaseEnds: p.Scenario.GetPhaseEnds(),
 			InitialRelay: NormalPlacement, SiteRelays: siteRelays, Seed: random.Uint64(),
 		}
 		if match.Group.Scheduled {

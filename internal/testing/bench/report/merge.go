@@ -57,6 +57,7 @@ func Merge(shards []*Shard) (*Report, error) {
 		}
 	}
 	m.addVerdict(checker.Judge(&m.evidence))
+	m.addPhaseObservations()
 	m.addFaults()
 	m.addReplays(shards)
 	m.checkStalls()
@@ -126,6 +127,7 @@ func (m *merger) addShard(shard *Shard) {
 			node.PinnedCores = cores
 		}
 	}
+	m.addSnapshots(shard)
 	if shard.Tree != nil {
 		m.addTree(shard.Tree)
 	}

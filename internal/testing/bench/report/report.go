@@ -43,6 +43,7 @@ type Report struct {
 	Faults        []Fault                     `json:"faults,omitempty"`
 	Hosts         map[string]Host             `json:"hosts"`
 	LoadGenerator checker.LoadGeneratorReport `json:"load_generator"`
+	Phases        []Phase                     `json:"phases"`
 
 	// nodeList holds the values of Nodes by role and index.
 	nodeList []*Node
@@ -134,8 +135,10 @@ type Host struct {
 	RelayNiceIncrement int `json:"relay_nice_increment"`
 	// Network is "loopback", "namespaces" or "host".
 	Network string `json:"network"`
-	// Settings holds the entries of deploy/sysctl.conf that the nodes' namespaces were given.
+	// Settings holds the host settings of deploy/ that the nodes' namespaces were given.
 	Settings map[string]string `json:"settings,omitempty"`
+	// StolenShare is the part of the run's time for which the hypervisor withheld the host's cores.
+	StolenShare *float64 `json:"stolen_share"`
 	// StartedAt is run time 0 on the host's wall clock, as in its nodes' logs.
 	StartedAt time.Time `json:"started_at"`
 	// WallClockOffsetMs is this host's wall clock less the reference host's. It has
@@ -151,6 +154,7 @@ func newReport(source *scenario.Scenario) *Report {
 		Scenario: source.Name, Seed: source.Seed, DurationSeconds: source.Duration.Seconds(),
 		Violations: map[checker.Violation]int{}, ViewerGroups: map[string]*checker.ViewerGroupReport{},
 		MatchGroups: map[string]*MatchGroup{}, Nodes: map[string]*Node{}, Hosts: map[string]Host{},
+		Phases: listPhases(source),
 	}
 	for _, violation := range checker.AllViolations {
 		r.Violations[violation] = 0

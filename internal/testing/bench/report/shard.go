@@ -42,6 +42,8 @@ type Shard struct {
 	// Usages and PinnedCores are keyed by node ID.
 	Usages      map[string]monitor.Usage
 	PinnedCores map[string][]int
+	// Snapshots are from run time 0 and from the end of each phase.
+	Snapshots []monitor.Snapshot
 	// Tree is set on the reference host.
 	Tree *monitor.TreeHistory
 

@@ -143,6 +143,9 @@ func (r *Report) printProblems(output io.Writer) {
 		fmt.Fprintf(output, "%d hosts: wall clock offsets of up to %.1f ms were removed; each host stayed within %.2f ms of the reference\n",
 			len(r.Hosts), offsetMs, errorMs)
 	}
+	if share := r.GetStolenShare(); share > 0 {
+		fmt.Fprintf(output, "the hypervisor withheld %.1f%% of a host's CPU time\n", 100*share)
+	}
 	for _, message := range r.Warnings {
 		fmt.Fprintln(output, "warning:", message)
 	}

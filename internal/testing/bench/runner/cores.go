@@ -24,6 +24,8 @@ type corePlan struct {
 	relayNiceIncrement int
 }
 
+func (p *corePlan) listAll() []int { return slices.Concat(p.others, slices.Concat(p.relays...)) }
+
 // planCores pins relays if that leaves at least half of available for the rest,
 // unless options say otherwise.
 func planCores(available []int, relayCount, coresPerRelay int, options *Options) (corePlan, error) {

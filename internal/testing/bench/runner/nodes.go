@@ -62,7 +62,7 @@ func (r *shardRun) createNamespaces(nodeCount int) ([]*network.Namespace, error)
 	configs := slices.Repeat([]network.Config{common}, nodeCount)
 	for index, cores := range r.cores.relays[:min(len(r.cores.relays), r.scenario.Cluster.Relays)] {
 		relay := &configs[nodeCount-r.scenario.Cluster.Relays+index] // The relays are the last nodes.
-		relay.ReceiveCores, relay.ModeratesInterrupts = cores, true
+		relay.ReceiveCores, relay.PollInterval = cores, r.options.GetPollInterval()
 	}
 	if !r.scenario.HasKernelLinks() {
 		clear(configs)
@@ -71,7 +71,7 @@ func (r *shardRun) createNamespaces(nodeCount int) ([]*network.Namespace, error)
 	if err != nil {
 		return nil, err
 	}
-	if r.shard.Host.Settings = namespaces[0].HostSettings; namespaces[nodeCount-1].LacksModeration {
+	if r.shard.Host.Settings = namespaces[nodeCount-1].HostSettings; namespaces[nodeCount-1].LacksModeration {
 		r.shard.Warnings = append(r.shard.Warnings, "without root, relays have no interrupt moderation and use more CPU than on a real host")
 	}
 	return namespaces, nil
@@ -156,6 +156,10 @@ func (r *shardRun) configureProcess(node *localcluster.NodeSpec, namespace *netw
 	if node.Role == cluster.RoleRelay {
 		niceIncrement = r.cores.relayNiceIncrement
 		node.Environment = append(r.scenario.Cluster.ListRelayEnvironment(), r.options.RelayEnvironment...)
+		if r.scenario.HasKernelLinks() && !r.options.NoHostSettings && namespace.DeviceName != "" {
+			// A release without the flag ignores the variable.
+			node.Environment = append(node.Environment, "TUVALO_PUBLIC_DEVICE="+namespace.DeviceName)
+		}
 		if len(r.cores.relays) > 0 {
 			cores = r.cores.relays[len(r.shard.PinnedCores)]
 			r.shard.PinnedCores[node.ID] = cores

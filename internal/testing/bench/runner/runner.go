@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"slices"
 	"syscall"
+	"time"
 
 	"tuvalo.example/spectator/deploy"
 	"tuvalo.example/spectator/internal/testing/bench/network"
@@ -36,7 +37,8 @@ type Options struct {
 	NoPinning bool
 	// RelayCores, if set, are divided among the relays in order. OtherCores, if set, run everything else.
 	RelayCores, OtherCores []int
-	// NoHostSettings leaves out deploy/sysctl.conf, which nodes otherwise get in a run with kernel_link.
+	// NoHostSettings leaves out the settings of deploy/, which nodes otherwise get in a run with kernel_link:
+	// the sysctl values, the receive batches and the relays' --public-device.
 	NoHostSettings bool
 	// RelayEnvironment holds further NAME=VALUE entries for relays.
 	RelayEnvironment []string
@@ -94,6 +96,14 @@ func (o *Options) GetHostSettings() map[string]string {
 		return nil
 	}
 	return deploy.GetHostSettings()
+}
+
+// GetPollInterval returns network.Config.PollInterval for the namespace of a pinned server.
+func (o *Options) GetPollInterval() time.Duration {
+	if o.NoHostSettings {
+		return time.Millisecond // a network card's own interrupt moderation
+	}
+	return deploy.ReceiveBatchInterval
 }
 
 // ApplyDefaults fills in the programs and Progress, and fails if Binary does not exist.

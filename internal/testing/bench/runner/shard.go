@@ -165,7 +165,12 @@ func (r *shardRun) observeRun(ctx context.Context) error {
 	if r.layout.Host != r.layout.getReferenceHost() {
 		background.Go(func() { r.trackClockError(backgroundContext) })
 	}
+	var sampler sync.WaitGroup
+	sampler.Go(func() {
+		r.shard.Snapshots = kernel.TakeSnapshots(ctx, r.clock, r.scenario.GetPhaseEnds(), r.cores.listAll())
+	})
 	r.sampleKernel(ctx, kernel)
+	sampler.Wait()
 	r.collectEncoders(ctx)
 	r.shard.Results = collectResults[checker.Result](ctx, r, r.audience)
 	r.collectReplayViewers(ctx)
