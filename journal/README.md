@@ -7,6 +7,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 
 ## Measurements and audits
 
+- [Where the time goes](where-the-time-goes.md)
 - [Baseline](baseline.md)
 - [Measurements of the first three versions](earlier-measurements.md)
 - [What broke on many machines](scale.md)
@@ -45,6 +46,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [Viewers per core with real round trips](wan-capacity.md)
 - [The cost of admitting a viewer](tls-handshakes.md)
 - [Making `wide_tree` tolerate a slower machine](wide-tree.md)
+- [Why the last hop stays on TCP](webtransport.md)
 - [Optimizations that were removed](removed-optimizations.md)
 
 ## Overload

@@ -51,3 +51,19 @@ These runs had 32 vCPUs to themselves.
 - `mixed_audience_wan`, shortened to 22 s, leaves 20 vCPUs beside its 12 pinned ones, and fills them. No fast viewer missed a
   frame, but all three runs were invalid, with a p99 of 146 to 361 ms. With `--no-pin` all three were valid, at 220 to 399 ms.
   A quarter of the audience on 12 shared vCPUs had 40 and 77 ms. The full scenario needs a larger machine.
+
+## Polling on the relay's cores
+
+With RPS, the veth device was polled on a delay line's core, and only TCP ran on the relay's. An XDP program runs in that poll, so the
+acknowledgement filter would have cost the relay nothing, and neither would the packets that it drops.
+
+| Option | Outcome |
+|---|---|
+| A threaded NAPI poll, pinned to the relay's core | Rejected on paper. Its time counts as another process's instead of as interrupts, so the relay's admission would not see it |
+| A second veth pair behind RPS | Rejected on paper: it charges the relay for another hop |
+| Adding the program's run time to the relay's | Rejected on paper: it corrects the CPU figure, but not the capacity |
+| Defer interrupts without a limit, and send each queue's first frame from its relay core | Chosen. The poll timer then never leaves that core. XPS spreads flows over the queues of a relay with several cores |
+
+An idle relay now also gets its packets in batches, where a real device would deliver the first at once. The relay pays for the veth's poll and
+receive offload instead of RPS, so figures from before this change are not comparable. The interval is the 4 ms of `deploy/receive-batches.rules`
+for every build and peer, and 1 ms with `--no-host-settings`.

@@ -1,0 +1,64 @@
+# Where the time goes
+
+The main job is live, so its duration is fixed, and its cost is the relays' CPU time per viewer. Repeat this after each big change,
+with a count near the capacity:
+
+```sh
+sudo bin/tuvalo-bench capacity --runs 1 --viewers 4000 --phases
+```
+
+**The size is the largest that 32 cores hold: four relays with one core each, 20 matches, and a load generator on the other cores.**
+The peak has 75 times the viewers. With four relays, "90% of the machines" is the last one, so each has its own figure, and the quantiles are those of viewers and frames.
+
+## Before the relay's levers
+
+One run of `main_job` with 4,000 viewers, on an otherwise idle machine whose hypervisor withheld 0.2% of its time. The product is that of `9c28ba1f`.
+The count is just above the capacity: the fast viewers' p99 was 122 ms, the phones' efficiency 0.755, and two phones were refused. `6194cdb` had 159 ms and 0.728 in the run before it.
+
+| | Measured | Limit | Ratio |
+|---|---|---|---|
+| CPU time per viewer and second, on the three survivors | 745 µs | 488 µs | 1.5 |
+
+The limit is [the roofline](main-job-margin.md) of this design: TCP's input, Go's AES-GCM, one write per three frames and the harness's forwarding take 383 µs for a
+fast viewer and 617 for a phone, and joins take 27. It allows 1,540 viewers per provisioned core. It is no limit of the hardware, because fewer packets or a faster cipher lower it.
+
+| Phase | What is timed, in ms | p50 | p90 | p99 | Last | Long tail, p90 to last |
+|---|---|---|---|---|---|---|
+| Join, 0 to 30 s | First frame, fast viewers | 333 | 599 | 911 | 4,932 | 4,333 |
+| | First frame, phones | 2,048 | 4,751 | 6,881 | 9,310 | 4,559 |
+| Steady, 30 to 40 s | Frame age, fast viewers | 17 | 51 | 84 | 148 | 97 |
+| | Frame age, phones | 285 | 804 | 1,567 | 4,073 | 3,269 |
+| Failover, 40 to 50 s | Freeze of a fast viewer that moves | 100 | 137 | 297 | 332 | 195 |
+| | Frame age, fast viewers | 49 | 96 | 150 | 320 | 224 |
+| | Frame age, phones | 376 | 865 | 1,597 | 4,075 | 3,210 |
+| Recovered, 50 to 62 s | Frame age, fast viewers | 27 | 74 | 91 | 186 | 112 |
+| Saving, from 30 s | Capture to acknowledgement | 8 | 11 | 14 | 27 | 16 |
+
+First frames include those of the viewers that replace others later in the run. The next table has each relay core's time in percent, from `/proc/stat`.
+Computing is user code, mostly encryption and the loop. Sending is system calls. Receiving is interrupts: acknowledgements, and the packets that they or pacing timers release.
+
+| Phase | Computing | Sending | Receiving | Disk | Waiting for frames | Viewers of each relay | Their fast viewers' p99, ms |
+|---|---|---|---|---|---|---|---|
+| Join | 29-30 | 16-17 | 28-30 | 0 | 24-26 | 911 / 1,028 / 1,020 / 1,034 | 107 / 86 / 86 / 86 |
+| Steady | 34-35 | 19-22 | 40-42 | 0 | 2-6 | 946 / 1,013 / 1,018 / 1,016 | 83 / 75 / 79 / 90 |
+| Failover | 37-39 | 19-20 | 42-44 | 0 | 0 | 1,265 / 1,313 / 1,401 | 166 / 143 / 124 |
+| Recovered | 32-35 | 20-24 | 42-44 | 0 | 0-2 | 1,241 / 1,330 / 1,424 | 84 / 90 / 99 |
+
+Saving is far from any limit. The three archive nodes used 0.9 cores together, the two origins 0.75 and the coordinator 0.07. Their one disk had a request in flight
+for 21 to 26% of the time. The load generator's cores were half idle.
+
+### Why the last ones were last
+
+| Phase | Cause |
+|---|---|
+| Join | Phones wait for their links: a keyframe takes them about half a second, and they have no link for 2.5 of every 17.5 s. The slowest fast viewers were probably among the 12 to 19 whose ticket said that the service was full |
+| Steady | The relays are busy, and batch up to three frames per write, which holds a frame for 67 ms. The phones' oldest frames were on a link when its outage began |
+| Failover | **More work, on full cores.** The survivors gain a third more viewers, and their user time rises by 4 points for handshakes. Relays answered `overloaded` 2,759 times in the run. The relay with the fewest viewers had the highest p99, so the cause is not an uneven split |
+| Recovered | More work: the p99 follows the number of viewers |
+
+The machines were busy, and did not wait, so each needs less to do per viewer. Receiving is the largest part.
+
+## The load generator
+
+With 8,000 viewers on eight relay cores, the load generator and the other nodes kept the remaining 24 cores 86 to 90% busy. The run was valid, with polls at most 176 ms apart (p99 19 ms) and
+a delay lines' p99 lag of 8 ms. With 4,000 viewers on 28 cores these figures are 22, 3 and 2 ms. So a viewer costs it 2.5 ms per second, and 28 cores carry about 9,000.
