@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -57,8 +58,25 @@ func (m *Member) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		}
 		httpapi.WriteJSON(w, http.StatusOK, reply)
 	default:
-		raftHandler.ServeHTTP(raftWriter{w}, request)
+		serveRaft(raftHandler, w, request)
 	}
+}
+
+// serveRaft keeps net/http from logging a crash when etcd refuses a message, such as one for the previous identity
+// of a member that has rejoined. etcd logs the error, and then panics with it to close the connection.
+func serveRaft(handler http.Handler, w http.ResponseWriter, request *http.Request) {
+	defer func() {
+		switch value := recover().(type) {
+		case nil:
+		case runtime.Error:
+			panic(value)
+		case error:
+			panic(http.ErrAbortHandler)
+		default:
+			panic(value)
+		}
+	}()
+	handler.ServeHTTP(raftWriter{w}, request)
 }
 
 // raftWriter keeps a partitioned peer from blocking etcd's stream writer.
