@@ -58,7 +58,8 @@ func (s *Session) renewAfterEnd() bool {
 		return false
 	}
 	s.leaveMatch()
-	s.hasRenewedAfterEnd, s.tickets.isNeeded = true, true
+	s.hasRenewedAfterEnd = true
+	s.tickets.requestAfterEnd()
 	return true
 }
 

@@ -14,6 +14,8 @@ const (
 	maxTicketInterval = 32 * time.Second
 	// fullTicketInterval, less jitter, separates the ticket requests while the service is full.
 	fullTicketInterval = 4 * time.Second
+	// maxEndTicketInterval replaces maxTicketInterval for the ticket that confirms an end.
+	maxEndTicketInterval = 4 * time.Second
 	// A failed request is repeated after a backoff.
 	initialTicketBackoff = 500 * time.Millisecond
 	maxTicketBackoff     = 8 * time.Second
@@ -60,6 +62,12 @@ func (t *ticketSchedule) takeRequest(now time.Duration) bool {
 
 func (t *ticketSchedule) resetInterval(now time.Duration) {
 	t.interval, t.dueAt = 0, min(t.dueAt, now+minTicketInterval)
+}
+
+// requestAfterEnd shortens an interval that earlier faults have doubled, because the viewer has no connection meanwhile.
+func (t *ticketSchedule) requestAfterEnd() {
+	excess := max(t.interval-maxEndTicketInterval, 0)
+	t.isNeeded, t.dueAt, t.interval = true, t.dueAt-excess, t.interval-excess
 }
 
 func (t *ticketSchedule) waitForRoom(now time.Duration, random *rand.Rand) {
