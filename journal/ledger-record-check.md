@@ -50,9 +50,65 @@ data, which publishers now remove, and one did not expect its fenced connection 
 ## Wrong guesses and open cases
 
 - **Sixteen clusters shared ten cores and one disk,** so etcd timed out without a fault. Seeds 7101 to 7107 violate rules with a time limit, and cannot judge those. The missing audio passed for overload too, until it recurred with the data in memory.
-- **The checker was wrong five times.** Each correction follows a documented rule or the packager's intent: audio before the end of a long pause, a replaced segment of an interrupted match, the reference listing of a deleted match, a reused ID, and a stale cache.
+- **The checker was wrong five times.** Each correction follows a documented rule or the packager's intent: audio before the end of a long pause, a replaced segment of an interrupted match, the reference listing of a deleted match, a reused ID, and a stale cache. [A review](#the-five-corrections) found all five too wide.
 - **A coordinator without a quorum can describe a resumed match as interrupted** (seed 7103), because its cache now holds undecided matches. It could already describe an ended one as live. [Fixed](stale-answers.md).
 - **Seven viewers learned of an end over 9 s late** (seed 7101), up to 21 s, during overlapping faults of coordinators and archive nodes. They had [three causes](stale-answers.md#problem).
 - **A paused origin died of SIGHUP** in two separate clusters (seeds 8011 and 8013), both paused when their launching shell exited. That suggests the kernel's signal to an orphaned process group, but was not reproduced.
 - **Seeds 5634182 and 5634183 had three findings.** [The last segment of an interrupted match's index](provisional-segments.md) got another end when the encoder returned. A deleted match
-  [lost `kept`](match-record.md#kept-after-a-loss-of-etcd) with the coordinators' data. A viewer missed 38 frames while two archive nodes were killed, which was not traced.
+  [lost `kept`](match-record.md#kept-after-a-loss-of-etcd) with the coordinators' data. A viewer missed frames after two archive nodes were killed, [probably through the load's own fault](#the-missed-frames-of-seed-5634182).
+
+## A second check
+
+Model-written, by another tester that wrote neither the product's changes nor the corrections above.
+
+### The five corrections
+
+| Correction | What it excused beyond the documents | Rule now |
+|---|---|---|
+| Audio before the end of a long pause | It applied to an epoch's first segment too. The manual did not mention the omission at all | Only later segments. [The manual](../docs/replay.md#sound) has it |
+| A replaced segment | Any encoder that had written one more frame counted as returned, as nearly every killed one has. A shorter final list also excused it | The segment is `provisional`, and the next frame was stored. Its URL must keep its bytes if its frames stay |
+| The reference of a deleted match | The latest listing could be a short one | The longest |
+| A reused ID | Every rule for that match, lost frames included. Any loss of etcd also excused earlier answers, all webhooks of the run, and replays of deleted frames | Only rules of the life cycle, from the loss on, for matches that precede it. Frames are excused only if a second encoder wrote some |
+| A stale cache | Any answer within 10 s of a fault of any coordinator | Only one that is marked `stale`, and that mark needs a fault |
+
+Three checks had tested less than they claimed:
+
+- **Live frames counted only if they were saved within 0.5 s,** so no rule judged delivery during an archive outage. One does now.
+- **The load for gaps often made none,** because the third node or an origin kept the frames. It now stops all three, restarts both origins, and fails without a gap.
+- **A successful end request bound no later answer during a fault.** A new mutation showed that. Of 57 mutations, 56 are detected, and one had no candidate in that history.
+
+Two of the tightened rules were then too strict, and failed on documented behavior: a stale description of an ended match, and viewers and lists of a reused ID. A deletion that is cut from
+every archive node now counts from its confirmation. Nobody else has reviewed these three changes.
+
+### The missed frames of seed 5634182
+
+Only the log of that run remained, and two repetitions did not miss frames, so the cause is inferred. The repetitions show that the match had audio, so the 38 sequences were about 15 pictures, the tail of a GOP.
+They also place the viewer's join at the start of 25% packet loss on its first relay, which ended 15 s before the missed frames. The checker could judge only the last 2 s of that epoch.
+
+| Experiment | Result |
+|---|---|
+| 25 outages of two archive nodes, and no other fault | Viewers missed none of 54,709 frames that were not saved within 0.5 s. The greatest age at the load's own clients was 0.22 s |
+| 25% loss for 4.6 s to 200 of the load's own clients, and no archive fault | 23 still missed frames over 2 s later, for up to the 24 s that were observed. Ages reached 0.7 s in a similar run, and a reduced viewer skips a GOP's tail above 0.4 s |
+| The same without the relay's pacing of short queues | 8 |
+| The same with pacing, and Acks as the protocol requires | 0 |
+
+The load's client sent an Ack only when a further message arrived. A relay whose window had shrunk then waited for each heartbeat, measured about 150 kbit/s on loopback, and kept the viewer reduced.
+The client is corrected. The two runs of `main_job` that [lost frames](audio-delivery.md) had no such client, so they do not have this cause.
+
+With correct Acks, half of the connections were still paced 12 s after the loss, without losing frames. In both such runs, one relay took the loss for a full uplink, and refused replays as `overloaded` up to 70 s later.
+
+### Findings
+
+| Seed | What the history showed | Cause and outcome |
+|---|---|---|
+| 5634182, repeated | A finished MP4 file differed between two reads | The match began without an archive quorum, so its first descriptor had no ledger and counted as one of `3c65ee8`. `TestEpochThatStartsBeforeItsFirstLedgerIsNoLegacyRecord` |
+| 5688943 | A restore undid a confirmed change of the title | [Fixed](match-record.md#a-reschedule-that-a-restore-undid) |
+| 5688943, 5692473 | Unmarked lists and tickets showed started matches as scheduled during a restore | [Fixed](stale-answers.md#decision) |
+| 5702651, 5702652 | Waiting viewers stopped 14 to 20 s after their relays knew of the end | The ticket that confirms an end waited for an interval that earlier faults had doubled. `TestWaitingViewerConfirmsEachEndSoonHoweverManyTicketsPreceded` |
+| 5700091 | A coordinator logged a panic | etcd closes a connection that way. `TestRefusedRaftMessageAbortsItsConnectionAndOtherPanicsRemain` |
+| 5700092 | A relay served a match 5.3 s after a coordinator described it as deleted | All coordinators were cut from all nodes, and the deletion had answered `unavailable`. No relay can tell that from an outage without a deletion. The 5 s count from its confirmation |
+| 5688942 | The load's own clients missed 6 s of frames | They dropped their ticket while no coordinator ran. They keep it now |
+| 5692471 | A replay was `unavailable` 40 ms after the grant of a scheduled match | **Open.** A coordinator that had paused for 110 ms still had the schedule in its cache, and the record reaches the archive nodes after 100 ms. The match had no frame, and the next request succeeded |
+
+Two experiments on packet loss (seeds 9114 and 9115) violated rules with a time limit while three clusters shared nine cores with two test suites. They were not traced further.
+The load now records the idle time of its cores and any stall of the host, and keeps a failed run's history on disk.
