@@ -37,10 +37,10 @@ func TestReplayContinuesOnAnotherRelayOnlyForTheSameIncarnation(t *testing.T) {
 					ticket.Incarnation, ticket.URLs[0] = laterIncarnation, "http://"+request.Host+"/second/"
 				}
 				httpapi.WriteJSON(w, http.StatusOK, ticket)
-			case "/first/replay?from=0s":
+			case "/first/replay?from=0s&layer_count=3":
 				hasFailed.Store(true)
 				_, _ = w.Write(encodeFrames(info, 1, 2, 3))
-			case "/second/replay?from=3s":
+			case "/second/replay?from=3s&layer_count=3":
 				_, _ = w.Write(protocol.AppendPrefixed(encodeFrames(info, 2, 3, 4), &protocol.ReplayEnd{FrameCount: 3}))
 			default:
 				httpapi.WriteError(w, protocol.Errorf(protocol.CodeUnauthorized, "expired"))

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"time"
 
 	"tuvalo.example/spectator/protocol"
@@ -35,7 +36,7 @@ type ReplayOptions struct {
 }
 
 func (o *ReplayOptions) encodeQuery(from time.Duration) string {
-	query := url.Values{"from": {from.String()}}
+	query := url.Values{"from": {from.String()}, protocol.LayerCountParameter: {strconv.Itoa(protocol.MaxLayerCount)}}
 	if o.To != 0 {
 		query.Set("to", o.To.String())
 	}

@@ -31,8 +31,8 @@ var ErrClosed = errors.New("closed by the caller")
 
 // WatchOptions configures a Viewer.
 type WatchOptions struct {
-	// BaseLayerOnly excludes T1 frames, which halves the frame rate.
-	BaseLayerOnly bool
+	// BaseLayerOnly excludes T1 and T2 frames, and ExcludesT2 only the latter. Each layer less halves the frame rate.
+	BaseLayerOnly, ExcludesT2 bool
 	// Audio adds the frames of kind protocol.Audio, if the match has any.
 	Audio bool
 	// Events adds a frame of kind protocol.EventFrame for each timed event, starting with the latest of
@@ -135,6 +135,7 @@ func (c *Client) Watch(ctx context.Context, match string, options WatchOptions) 
 	v.status.WaitState = ticket.State
 	config := subscription.Config{
 		Timing: subscription.ViewerTiming, BaseLayerOnly: options.BaseLayerOnly, Audio: options.Audio, Events: options.Events,
+		ExcludesT2:        options.ExcludesT2,
 		AcceptsReordering: options.AcceptsReordering, Waits: options.Wait, DefersAcks: true, Seed: rand.Uint64(),
 	}
 	handler.session = subscription.New(config, v.driver, handler)

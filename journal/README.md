@@ -20,6 +20,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 
 - [Rewriting the scheduler with slack](scheduler-rewrite.md)
 - [Which frames a weak link gets](weak-link-policy.md)
+- [A third temporal layer](third-layer.md)
 - [Backpressure from acknowledgements or from the kernel](acknowledgements-or-kernel-signals.md)
 - [Chunked or whole frames](chunked-or-whole-frames.md)
 - [One sequence space for all tracks](track-sequences.md)

@@ -19,7 +19,9 @@ type Subscribe struct {
 	// LinkKbps repeats the latest Delivery.LinkKbps of an earlier connection, so that
 	// the server need not measure the link before it sends the frames after Cursor.
 	LinkKbps int `json:"link_kbps,omitempty"`
-	// BaseLayerOnly excludes T1 frames.
+	// LayerCount is MaxLayerCount if the subscriber takes T2 frames.
+	LayerCount int `json:"layer_count,omitempty"`
+	// BaseLayerOnly excludes T1 and T2 frames.
 	BaseLayerOnly bool `json:"base_layer_only,omitempty"`
 	// Paused withholds frames until Resume, so that a subscriber can test a
 	// server before it closes its current connection.
@@ -85,6 +87,8 @@ type StreamConfig struct {
 	// ColorSpace is zero if the encoder gave none. Decoders then rely on the bitstream, or guess.
 	ColorSpace ColorSpace `json:"color_space,omitzero"`
 	Display    Display    `json:"display,omitzero"`
+	// LayerCount is MaxLayerCount if the epoch may have T2 frames, and otherwise 0 or 2.
+	LayerCount int `json:"layer_count,omitempty"`
 	// ReorderDepth is above 0 if frames may have a PresentationOffset. It is the most frames
 	// that precede any frame in decode order and follow it in presentation order.
 	ReorderDepth int         `json:"reorder_depth,omitempty"`
@@ -96,6 +100,9 @@ type StreamConfig struct {
 
 // HasAudio reports whether the epoch has an audio track.
 func (c *StreamConfig) HasAudio() bool { return c.Audio != AudioConfig{} }
+
+// HasThirdLayer reports whether the epoch may have T2 frames.
+func (c *StreamConfig) HasThirdLayer() bool { return c.LayerCount == MaxLayerCount }
 
 // GetTotalBitrateKbps returns the configured bitrate of all tracks, or 0 if the video has none.
 func (c *StreamConfig) GetTotalBitrateKbps() int {
@@ -112,6 +119,8 @@ func (c *StreamConfig) CheckFrame(header *FrameHeader) error {
 		return Errorf(CodeBadFrame, "frame 1 is %v; the first frame must be a keyframe", header.Kind)
 	case header.Kind == Audio && !c.HasAudio():
 		return Errorf(CodeBadFrame, "frame %d is audio, but the config has no audio track", header.Sequence)
+	case header.Kind == T2 && !c.HasThirdLayer():
+		return Errorf(CodeBadFrame, "frame %d is T2, but the config's layer_count is not %d", header.Sequence, MaxLayerCount)
 	case header.PresentationOffset != 0 && c.ReorderDepth == 0:
 		return Errorf(CodeBadFrame, "frame %d has presentation offset %v, but the config has no reorder_depth",
 			header.Sequence, header.PresentationOffset)
@@ -133,6 +142,8 @@ const (
 	MaxBitrateKbps = 50_000
 	// MaxFrameRate is the highest sustained frame rate of a match, per second.
 	MaxFrameRate = 240
+	// MaxLayerCount is the most temporal layers of an epoch.
+	MaxLayerCount = 3
 	// MaxResendBytes bounds a publisher's resend buffer, and so the burst that an origin allows.
 	MaxResendBytes = 64 << 20
 	// MaxResendFrameCount is the same bound in frames.
@@ -157,6 +168,8 @@ func (c *StreamConfig) Validate() error {
 	case c.KeyframeIntervalMillis < 0 || c.KeyframeIntervalMillis > maxKeyframeIntervalMillis:
 		return Errorf(CodeBadRequest, "keyframe_interval_ms %d must be between 0 and %d",
 			c.KeyframeIntervalMillis, maxKeyframeIntervalMillis)
+	case c.LayerCount != 0 && c.LayerCount != 2 && !c.HasThirdLayer():
+		return Errorf(CodeBadRequest, "layer_count %d must be 2 or %d", c.LayerCount, MaxLayerCount)
 	case c.ReorderDepth < 0 || c.ReorderDepth > MaxReorderDepth:
 		return Errorf(CodeBadRequest, "reorder_depth %d must be between 0 and %d", c.ReorderDepth, MaxReorderDepth)
 	}
@@ -216,7 +229,7 @@ type Report struct {
 	Newest FrameID `json:"newest"`
 	// Idle is true while the relay receives no frames, although the path to one of its sources is clear.
 	Idle bool `json:"starved,omitempty"`
-	// BaseLayerOnly asks for no T1 frames until a Report without it.
+	// BaseLayerOnly asks for no T1 or T2 frames until a Report without it.
 	BaseLayerOnly bool `json:"base_layer_only,omitempty"`
 }
 

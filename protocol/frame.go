@@ -50,36 +50,36 @@ func ToMicroseconds(duration time.Duration) Microseconds {
 // Duration converts m to a time.Duration.
 func (m Microseconds) Duration() time.Duration { return time.Duration(m) * time.Microsecond }
 
-// FrameKind is a frame's track and, for video, its role in the L1T2 structure.
+// FrameKind is a frame's track and, for video, its temporal layer.
 type FrameKind uint8
 
 // Frame kinds. Keyframes and T0 frames are the base frames.
 const (
 	Keyframe   FrameKind = iota // no reference
 	T0                          // references the previous base frame
-	T1                          // references the previous base frame; never referenced
-	_                           // reserved for a third temporal layer
+	T1                          // references the previous base frame; referenced only by a T2 frame
+	T2                          // references the previous picture; requires StreamConfig.LayerCount 3
 	Audio                       // one Opus or AAC packet; no reference, and never referenced
 	EventFrame                  // a TimedEvent. Its Timestamp is that of the latest earlier video frame.
 )
 
 // IsVideo reports whether a frame of this kind is a picture.
-func (k FrameKind) IsVideo() bool { return k <= T1 }
+func (k FrameKind) IsVideo() bool { return k <= T2 }
 
 // IsValid reports whether k is one of the kinds of this package.
-func (k FrameKind) IsValid() bool { return k <= T1 || k == Audio || k == EventFrame }
+func (k FrameKind) IsValid() bool { return k <= EventFrame }
 
 // HasReference reports whether a frame of this kind depends on an earlier one.
-func (k FrameKind) HasReference() bool { return k == T0 || k == T1 }
+func (k FrameKind) HasReference() bool { return k.IsVideo() && k != Keyframe }
 
-// IsBase reports whether later frames may reference a frame of this kind.
+// IsBase reports whether a frame of this kind is in the base layer, on which the rest of its GOP depends.
 func (k FrameKind) IsBase() bool { return k <= T0 }
 
 func (k FrameKind) String() string {
 	if !k.IsValid() {
 		return fmt.Sprintf("FrameKind(%d)", uint8(k))
 	}
-	return [...]string{"keyframe", "T0", "T1", Audio: "audio", EventFrame: "event"}[k]
+	return [...]string{"keyframe", "T0", "T1", "T2", "audio", "event"}[k]
 }
 
 // FrameID identifies a frame within a match. Epochs and sequences start at 1, so
@@ -97,7 +97,7 @@ func (id FrameID) Compare(other FrameID) int {
 // FrameHeader is everything that servers know about a frame.
 type FrameHeader struct {
 	FrameID
-	// Reference is the sequence of the latest earlier base frame, or 0 in a frame of another kind than T0 and T1.
+	// Reference is the sequence of the latest earlier base frame, of the previous picture in a T2 frame, or 0 in a frame of another kind than T0 and T1.
 	Reference uint32
 	Kind      FrameKind
 	// Timestamp is the decode time since the start of the match, in whole
@@ -151,7 +151,19 @@ func (c Cursor) Precedes(header *FrameHeader) bool {
 
 // CanDecode reports whether a decoder at the cursor holds header's reference.
 func (c Cursor) CanDecode(header *FrameHeader) bool {
-	return !header.Kind.HasReference() || header.Epoch == c.Epoch && header.Reference == c.BaseSequence
+	return !header.Kind.HasReference() ||
+		header.Epoch == c.Epoch && c.BaseSequence != 0 && header.Reference == c.GetReference(header.Kind)
+}
+
+// GetReference returns the Reference of a frame of kind that follows the cursor without a gap.
+func (c Cursor) GetReference(kind FrameKind) uint32 {
+	switch kind {
+	case T0, T1:
+		return c.BaseSequence
+	case T2:
+		return c.Sequence
+	}
+	return 0
 }
 
 // GetNewest returns the latest frame received in any track.
@@ -176,10 +188,15 @@ func (c *Cursor) Advance(header *FrameHeader) {
 		c.Audio = AudioCursor{FrameID: header.FrameID, Timestamp: ToMicroseconds(header.Timestamp)}
 		return
 	}
-	c.FrameID, c.Timestamp, c.BaseSequence = header.FrameID, ToMicroseconds(header.Timestamp), header.Reference
-	if header.Kind.IsBase() {
+	switch {
+	case header.Kind.IsBase():
 		c.BaseSequence = header.Sequence
+	case header.Kind == T1:
+		c.BaseSequence = header.Reference
+	case header.Epoch != c.Epoch: // a child relay may start at any frame
+		c.BaseSequence = 0
 	}
+	c.FrameID, c.Timestamp = header.FrameID, ToMicroseconds(header.Timestamp)
 }
 
 var matchIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)

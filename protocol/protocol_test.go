@@ -77,7 +77,7 @@ func TestParseRefusesWrongLengths(t *testing.T) {
 
 func TestParseChunkNamesTheInvalidField(t *testing.T) {
 	for expected, damage := range map[string]func(*Chunk){
-		"unknown kind":            func(c *Chunk) { c.Kind = 3 },
+		"unknown kind":            func(c *Chunk) { c.Kind = EventFrame + 1 },
 		"both start at 1":         func(c *Chunk) { c.Epoch = 0 },
 		"cannot have reference 7": func(c *Chunk) { c.Kind = Keyframe },
 		"cannot have reference 9": func(c *Chunk) { c.Reference = 9 },

@@ -34,6 +34,8 @@ const (
 	TracksParameter = "tracks"
 	// ReorderingParameter is "true" or "false".
 	ReorderingParameter = "accepts_reordering"
+	// LayerCountParameter is "2" or "3".
+	LayerCountParameter = "layer_count"
 )
 
 // FormatTracks returns the value of TracksParameter for tracks.

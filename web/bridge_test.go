@@ -150,7 +150,7 @@ func (p *pair) setTicket(ticket protocol.Ticket) {
 func (p *pair) startPublisher(origins []protocol.Endpoint) {
 	config := publication.Config{
 		Grant:  protocol.Grant{Match: "final", Epoch: 1, TimestampBase: 7, Origins: origins, Signed: "grant", ID: "own"},
-		Stream: protocol.StreamConfig{Codec: "vp8", Width: 640, Height: 360, BitrateKbps: 2500, KeyframeIntervalMillis: 4000},
+		Stream: protocol.StreamConfig{Codec: "vp8", Width: 640, Height: 360, BitrateKbps: 2500, KeyframeIntervalMillis: 4000, LayerCount: 3},
 		Token:  "token", Seed: p.seed,
 	}
 	config.Stream.Audio = p.getAudioConfig()
@@ -202,7 +202,7 @@ func (p *pair) newChunk(kind protocol.FrameKind, age time.Duration) *protocol.Ch
 	if kind == protocol.Audio {
 		header.Kind = kind
 	} else if kind != protocol.Keyframe && p.cursor.BaseSequence != 0 {
-		header.Kind, header.Reference = kind, p.cursor.BaseSequence
+		header.Kind, header.Reference = kind, p.cursor.GetReference(kind)
 	}
 	const payloadSize = 100 - protocol.ChunkHeaderSize
 	return &protocol.Chunk{FrameHeader: header, FrameSize: payloadSize, Data: make([]byte, payloadSize)}

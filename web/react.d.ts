@@ -18,7 +18,7 @@ export interface TuvaloPlayerProps extends DetailedHTMLProps<HTMLAttributes<Tuva
   'volume'?: number;
   'playbackRate'?: number;
   'no-wait'?: boolean;
-  'max-layer'?: 0 | 1 | '0' | '1';
+  'max-layer'?: 0 | 1 | 2 | '0' | '1' | '2';
   'simulate-kbps'?: number | `${number}`;
 }
 

@@ -295,7 +295,7 @@ func (p *pair) runRandomStep(random *rand.Rand) {
 	}
 	p.Advance(drawDuration(random, 150))
 	if p.publisher != nil && random.IntN(4) == 0 {
-		kind, size := protocol.FrameKind(random.IntN(3)), 1
+		kind, size := protocol.FrameKind(random.IntN(4)), 1
 		if p.cursor.Sequence == 0 {
 			kind, size = protocol.Keyframe, protocol.MaxChunkDataSize+1
 		}
@@ -348,7 +348,7 @@ func (p *pair) drawMessage(random *rand.Rand) protocol.Message {
 			messages = append(messages, p.newEventChunk())
 		}
 		messages = append(messages, &protocol.Deadline{Time: p.Now + drawDuration(random, 2000)})
-		messages = append(messages, abandoned, p.newChunk(protocol.FrameKind(random.IntN(3)), drawDuration(random, 3000)),
+		messages = append(messages, abandoned, p.newChunk(protocol.FrameKind(random.IntN(4)), drawDuration(random, 3000)),
 			&protocol.StreamConfig{Epoch: 1, BitrateKbps: random.IntN(10), Audio: p.getAudioConfig()}, &protocol.Heartbeat{Newest: recent}, &protocol.Delivery{
 				Level:             []protocol.DeliveryLevel{protocol.LevelFull, protocol.LevelFull, protocol.LevelKeyframes, protocol.LevelTooSlow}[random.IntN(4)],
 				AckIntervalMillis: random.IntN(300), LinkKbps: random.IntN(50),

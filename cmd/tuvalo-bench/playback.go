@@ -14,6 +14,7 @@ type playbackCommand struct {
 	Generated         int           `xor:"cases" placeholder:"N" help:"Measure this many random links instead."`
 	Sound             bool          `help:"Give the match an audio track, and unmute the player."`
 	KeyframeSizeRatio float64       `default:"8" help:"A keyframe's size over the mean frame size."`
+	TemporalLayers    int           `default:"2" enum:"2,3" help:"The match's temporal layers."`
 	Duration          time.Duration `default:"30s" help:"How long each visit lasts after its first picture."`
 	Warmup            time.Duration `default:"5s" help:"The part of --duration that counts only for synchronization."`
 	Runs              int           `default:"1" help:"Number of visits per link, each with the next seed."`
@@ -36,9 +37,12 @@ func (c *playbackCommand) Run(ctx context.Context) error {
 		return err
 	}
 	trials, err := playback.Run(ctx, playback.Options{
-		Workload: playback.Workload{Duration: c.Duration, Warmup: c.Warmup, KeyframeSizeRatio: c.KeyframeSizeRatio, HasSound: c.Sound},
-		Runner:   runner.Options{Binary: c.Binary, Progress: os.Stderr},
-		Cases:    cases, RunCount: c.Runs, ParallelCount: c.Parallel, Seed: c.Seed, TraceDirectory: c.TraceDirectory,
+		Workload: playback.Workload{
+			Duration: c.Duration, Warmup: c.Warmup, KeyframeSizeRatio: c.KeyframeSizeRatio,
+			HasThirdLayer: c.TemporalLayers == 3, HasSound: c.Sound,
+		},
+		Runner: runner.Options{Binary: c.Binary, Progress: os.Stderr},
+		Cases:  cases, RunCount: c.Runs, ParallelCount: c.Parallel, Seed: c.Seed, TraceDirectory: c.TraceDirectory,
 	})
 	if err != nil {
 		return err

@@ -20,16 +20,17 @@ func init() {
 
 type publishCommand struct {
 	clientFlags
-	Match       string        `required:"" placeholder:"ID" help:"Match to create or continue."`
-	Input       string        `placeholder:"FILE" help:"Video file with H.264, VP8, VP9 or AV1, and optionally AAC or Opus, or - for standard input. Default: the synthetic encoder."`
-	FrameRate   float64       `placeholder:"FPS" help:"Replace the timing of --input with this frame rate. Default: its timestamps, or else its declared rate, or else 30."`
-	NoAudio     bool          `help:"Publish --input without its sound."`
-	Duration    time.Duration `help:"End the match after this much video. Default: at the end of a file, or on SIGINT or SIGTERM."`
-	Delay       time.Duration `placeholder:"2m" help:"Least spectator delay, 1s to 10m. A longer one of the match's schedule applies instead."`
-	KeepOpen    bool          `help:"Never end the match, so that another publish can continue it. End it with 'tuvalo end'."`
-	EndAtEOF    bool          `name:"end-at-eof" help:"End the match at the end of a pipe too, even after a crash."`
-	SaveTimeout time.Duration `default:"60s" help:"How long to wait at the end for the remaining frames to be saved."`
-	AckLog      string        `placeholder:"FILE" help:"Write a JSON line for each frame, save acknowledgement and gap."`
+	Match          string        `required:"" placeholder:"ID" help:"Match to create or continue."`
+	Input          string        `placeholder:"FILE" help:"Video file with H.264, VP8, VP9 or AV1, and optionally AAC or Opus, or - for standard input. Default: the synthetic encoder."`
+	FrameRate      float64       `placeholder:"FPS" help:"Replace the timing of --input with this frame rate. Default: its timestamps, or else its declared rate, or else 30."`
+	NoAudio        bool          `help:"Publish --input without its sound."`
+	TemporalLayers int           `default:"2" enum:"2,3" help:"Temporal layers of the synthetic encoder. With --input, 3 declares that it was encoded as L1T3."`
+	Duration       time.Duration `help:"End the match after this much video. Default: at the end of a file, or on SIGINT or SIGTERM."`
+	Delay          time.Duration `placeholder:"2m" help:"Least spectator delay, 1s to 10m. A longer one of the match's schedule applies instead."`
+	KeepOpen       bool          `help:"Never end the match, so that another publish can continue it. End it with 'tuvalo end'."`
+	EndAtEOF       bool          `name:"end-at-eof" help:"End the match at the end of a pipe too, even after a crash."`
+	SaveTimeout    time.Duration `default:"60s" help:"How long to wait at the end for the remaining frames to be saved."`
+	AckLog         string        `placeholder:"FILE" help:"Write a JSON line for each frame, save acknowledgement and gap."`
 
 	BitrateKbps      *int           `placeholder:"2500" help:"Bitrate of the synthetic encoder, 150 to 8000."`
 	AudioKbps        int            `placeholder:"KBPS" help:"Give the synthetic encoder an Opus track with this bitrate, 32 to 320."`
@@ -74,10 +75,11 @@ func (c *publishCommand) openSource(ctx context.Context) (source.Source, error) 
 	if c.Input != "" {
 		return source.OpenFile(ctx, c.Input, source.InputOptions{
 			FrameRate: c.FrameRate, OmitsAudio: c.NoAudio, EndsAtEOF: c.EndAtEOF, OnWarning: printWarning,
+			HasThirdLayer: c.TemporalLayers == protocol.MaxLayerCount,
 		})
 	}
 	config := synthetic.DefaultConfig(c.Match)
-	config.Seed, config.AudioKbps = c.Seed, c.AudioKbps
+	config.Seed, config.AudioKbps, config.HasThirdLayer = c.Seed, c.AudioKbps, c.TemporalLayers == protocol.MaxLayerCount
 	if c.BitrateKbps != nil {
 		config.BitrateKbps = *c.BitrateKbps
 	}

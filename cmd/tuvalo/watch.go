@@ -25,7 +25,7 @@ type watchCommand struct {
 	clientFlags
 	Match    string        `required:"" placeholder:"ID" help:"Match to watch."`
 	Site     string        `placeholder:"NAME" help:"Site whose relays to use. Default: that of the token."`
-	MaxLayer int           `default:"1" enum:"0,1" help:"Highest temporal layer to receive. 0 halves the frame rate."`
+	MaxLayer int           `default:"2" enum:"0,1,2" help:"Highest temporal layer to receive. Each layer less halves the frame rate."`
 	Duration time.Duration `help:"Stop after this time. Default: at the end of the match, or on SIGINT or SIGTERM."`
 	Wait     bool          `help:"Wait for the match to start, and through interruptions. --duration then counts from the first frame."`
 	Output   string        `placeholder:"FILE" help:"Write the frames to a .mp4, .h264 or .ivf file, or - for standard output."`
@@ -45,7 +45,7 @@ func (c *watchCommand) Run(ctx context.Context) error {
 		fmt.Fprintln(os.Stderr, "waiting for the first frame of match", c.Match)
 	}
 	viewer, err := clusterClient.Watch(ctx, c.Match, client.WatchOptions{
-		BaseLayerOnly: c.MaxLayer == 0, Audio: true, AcceptsReordering: true, Wait: c.Wait,
+		BaseLayerOnly: c.MaxLayer == 0, ExcludesT2: c.MaxLayer == 1, Audio: true, AcceptsReordering: true, Wait: c.Wait,
 	})
 	if err != nil {
 		return err
@@ -126,7 +126,7 @@ func recordFrame(frame *client.Frame, output *media.OutputFile, total *watchStat
 type watchStatistics struct {
 	startTime                         time.Time
 	frameCount, staleCount, byteCount int
-	countByKind                       [protocol.T1 + 1]int
+	countByKind                       [protocol.T2 + 1]int
 	audioCount                        int // frameCount counts only pictures
 	ageSum, maxAge                    time.Duration
 }
@@ -148,9 +148,13 @@ func (s *watchStatistics) addFrame(frame *client.Frame) {
 
 func (s *watchStatistics) formatLine(status client.ViewerStatus) string {
 	seconds := time.Since(s.startTime).Seconds()
-	line := fmt.Sprintf("%d frames (%d key, %d T0, %d T1, %d stale), %.1f fps, %.0f kbit/s, "+
+	var t2Count string
+	if count := s.countByKind[protocol.T2]; count > 0 {
+		t2Count = fmt.Sprintf(" %d T2,", count)
+	}
+	line := fmt.Sprintf("%d frames (%d key, %d T0, %d T1,%s %d stale), %.1f fps, %.0f kbit/s, "+
 		"age mean %d ms max %d ms, relay %q, level %q",
-		s.frameCount, s.countByKind[protocol.Keyframe], s.countByKind[protocol.T0], s.countByKind[protocol.T1],
+		s.frameCount, s.countByKind[protocol.Keyframe], s.countByKind[protocol.T0], s.countByKind[protocol.T1], t2Count,
 		s.staleCount, float64(s.frameCount)/seconds, float64(s.byteCount)*8/1000/seconds,
 		s.ageSum.Milliseconds()/int64(max(1, s.frameCount)), s.maxAge.Milliseconds(), status.Relay, status.Level)
 	if s.audioCount > 0 {

@@ -27,7 +27,6 @@ var errUnprovenEnd = errors.New("the pipe was closed, and the format does not sh
 
 // Frame is one encoded picture or audio packet.
 type Frame struct {
-	// Kind is T1 only if no later picture depends on the frame.
 	Kind protocol.FrameKind
 	// Timestamp is 0 in the first frame, a keyframe, and strictly increases within each track, in whole microseconds.
 	Timestamp time.Duration
@@ -47,6 +46,8 @@ type ReadOptions struct {
 	// FrameRate replaces the input's timestamps unless it is 0, which also omits the audio.
 	FrameRate  float64
 	OmitsAudio bool
+	// HasThirdLayer declares that the input was encoded as L1T3.
+	HasThirdLayer bool
 	// MayBeCut is true if the end of the input may be a crash of its writer. A last frame
 	// whose end the format does not prove is then skipped.
 	MayBeCut bool
@@ -114,6 +115,7 @@ type reader struct {
 	skipReason          string
 	skippedCount        int
 	followsOmittedFrame bool
+	layers              layerClassifier
 
 	// pending has the pictures that wait for their times, in decode order.
 	pending      []*picture
@@ -192,6 +194,11 @@ func (r *reader) handleVideo(packet container.Packet) error {
 			return err
 		}
 	}
+	if r.HasThirdLayer {
+		if frame.Kind = r.layers.classifyFrame(&frame); r.layers.lacksMiddleLayer {
+			r.warnOnce(noMiddleLayerWarning)
+		}
+	}
 	r.frameCount++
 	if r.skipReason != "" {
 		r.skippedCount++
@@ -210,6 +217,9 @@ func (r *reader) startGOP(sequence codec.Sequence, track container.Track) error 
 	r.config = protocol.StreamConfig{
 		Codec: sequence.Codec, Width: sequence.Width, Height: sequence.Height,
 		ColorSpace: codec.ResolveColorSpace(sequence.Color, track.Color), Display: track.Display, Audio: r.audioConfig,
+	}
+	if r.HasThirdLayer {
+		r.config.LayerCount = protocol.MaxLayerCount
 	}
 	if aspect := track.Display.PixelAspect; aspect[0] == aspect[1] && !sequence.IsAnamorphic {
 		r.config.Display.PixelAspect = [2]uint16{} // it would change nothing

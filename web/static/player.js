@@ -246,14 +246,14 @@ export class TuvaloPlayer extends PlayerAttributes {
 
   #startWorker() {
     requireWebCodecs('VideoDecoder');
-    const maxLayer = this.getAttribute('max-layer') ?? '1';
-    if (maxLayer !== '0' && maxLayer !== '1') throw new TuvaloError('bad_request', `max-layer "${maxLayer}" must be 0 or 1`);
+    const maxLayer = this.getAttribute('max-layer') ?? '2';
+    if (!['0', '1', '2'].includes(maxLayer)) throw new TuvaloError('bad_request', `max-layer "${maxLayer}" must be 0, 1 or 2`);
     const options = {
       match: this.match,
       coordinators: this.coordinators,
       site: this.site ?? '',
       replay: this.hasAttribute('replay'),
-      baseLayerOnly: maxLayer === '0',
+      maxLayer: Number(maxLayer),
       waits: !this.hasAttribute('no-wait'),
     };
     this.#worker = createWorker('player');
@@ -329,7 +329,7 @@ export class TuvaloPlayer extends PlayerAttributes {
     this.#currentTime = picture.timestamp / SECOND;
     if (seekTimestamp === this.#seekTimestamp) this.#isSeeking = false;
     this.#hasRetriedToken = false;
-    this.#emitEvent('frame', { picture, epoch, sequence, layer: kind === FrameKind.T1 ? 1 : 0, delayMs });
+    this.#emitEvent('frame', { picture, epoch, sequence, layer: Math.max(kind - FrameKind.T0, 0), delayMs });
   }
 
   /** @param {{events: import('./lib/timed-event.js').TimedEvent[], seekTimestamp?: number}} message */

@@ -5,6 +5,7 @@ import { setImmediate } from 'node:timers/promises';
 import { FrameDecoder } from '../static/lib/decoder.js';
 import { FrameKind } from '../static/lib/protocol.js';
 import { createDecoderClass } from './codec-mocks.js';
+import { installFakeClock } from './fake-clock.js';
 
 // After a seek, the replaced playback may wait for the decoder while the new one does.
 test('every caller of waitForCapacity resumes', async () => {
@@ -44,6 +45,20 @@ for (const [name, droppedIndexes, lostIndex] of [['every frame', []], ['only ref
       assert.deepEqual(indexes, PYRAMID.filter((index) => !droppedIndexes.includes(index) && index !== lostIndex).sort());
     });
   }
+}
+
+for (const [kind, expectedTimestamps] of [[FrameKind.T2, [0, 2, 3]], [FrameKind.T0, [0, 3]]]) {
+  test(`after an idle flush, a frame of kind ${kind} gets its references again`, async (t) => {
+    const { advanceTime } = installFakeClock(t);
+    const timestamps = [];
+    globalThis.VideoDecoder = createDecoderClass(({ timestamp }) => timestamps.push(timestamp) && { timestamp: -1 });
+    const decoder = new FrameDecoder({}, { flushesWhenIdle: true });
+    const config = { epoch: 1, codec: 'vp8' };
+    [FrameKind.KEYFRAME, FrameKind.T2, FrameKind.T1].forEach((earlierKind, timestamp) => decoder.decodeFrame({ kind: earlierKind, timestamp }, config));
+    await advanceTime(500);
+    decoder.decodeFrame({ kind, timestamp: 3 }, config);
+    assert.deepEqual(timestamps.slice(3), expectedTimestamps);
+  });
 }
 
 test('the SPS of a reordered stream is not rewritten', () => {

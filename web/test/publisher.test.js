@@ -8,7 +8,7 @@ import { CanvasPublisher } from '../static/publisher.js';
 import { installFakeClock } from './fake-clock.js';
 
 const LEVEL_32_SPS = [0, 0, 0, 1, 0x09, 0x10, 0, 0, 1, 0x67, 0x42, 0xc0, 0x20];
-const SETTINGS = { width: 2, height: 2, bitrateKbps: 100, frameRate: 10, keyframeIntervalMs: 60_000 };
+const SETTINGS = { width: 2, height: 2, bitrateKbps: 100, frameRate: 10, keyframeIntervalMs: 60_000, temporalLayers: 2 };
 
 globalThis.OffscreenCanvas = class {
   getContext = () => ({ fillRect() {}, drawImage() {}, getImageData: () => ({ data: [0, 0, 0, 0] }) });

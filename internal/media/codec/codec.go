@@ -27,6 +27,9 @@ const (
 type Frame struct {
 	// Kind is T1 only if no later picture depends on the frame.
 	Kind protocol.FrameKind
+	// SparesBaseLayer is true for a T0 frame that is T1 if the stream is known to be L1T3. The bitstream does not
+	// prove that: it shows only that the frame leaves the state unchanged on which that mode's base layer depends.
+	SparesBaseLayer bool
 	// Payload is the packet with the headers that a viewer lacks who joined at the
 	// latest keyframe, and without filler. It is nil if the packet has only headers.
 	Payload []byte

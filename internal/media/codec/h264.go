@@ -46,6 +46,8 @@ type parameterSet struct {
 type accessUnit struct {
 	Frame
 	hasSlice bool
+	// isLowPriority is true for a reference with nal_ref_idc 1, in a stream that permits its loss.
+	isLowPriority bool
 	// missingSets holds the parameter sets that the frame needs and that a viewer who
 	// joined at the latest keyframe lacks.
 	missingSets []byte
@@ -76,6 +78,9 @@ func (p *h264Parser) ParseFrame(packet []byte) (Frame, error) {
 		if err := p.parseUnit(picture, unit); err != nil {
 			return Frame{}, err
 		}
+	}
+	if picture.isLowPriority && picture.Kind == protocol.T1 {
+		picture.Kind, picture.SparesBaseLayer = protocol.T0, true
 	}
 	if picture.hasSlice {
 		picture.Payload = insertParameterSets(packet, units[:firstSlice], picture.missingSets)
@@ -210,8 +215,11 @@ func (p *h264Parser) parseSlice(picture *accessUnit, unit []byte) error {
 		picture.Order = p.referenceOrder - (p.referenceOrder-int(fields.Read(orderBits)))<<unusedBits>>unusedBits
 	}
 	if unit[0]&referenceMask != 0 {
+		const lowPriority = 0x20
 		p.referenceOrder = picture.Order
-		picture.markAsBase()
+		if picture.isLowPriority = unit[0]&referenceMask == lowPriority && sps.GapsInFrameNumValueAllowedFlag; !picture.isLowPriority {
+			picture.markAsBase()
+		}
 	}
 	if !pictureSet.isDelivered || !sequenceSet.isDelivered {
 		for _, set := range []*parameterSet{sequenceSet, pictureSet} {

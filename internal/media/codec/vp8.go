@@ -44,8 +44,12 @@ func (p *vp8Parser) ParseFrame(packet []byte) (Frame, error) {
 	case tag.KeyFrame:
 		frame.Kind = protocol.Keyframe
 		frame.Sequence = Sequence{Codec: "vp8", Width: int(tag.Width), Height: int(tag.Height)}
-	case updatesSegments || changesFilter || readVP8RefreshFlags(header):
+	case updatesSegments || changesFilter:
 		frame.Kind = protocol.T0
+	default:
+		if updatesBase, updatesOther := readVP8RefreshFlags(header); updatesBase || updatesOther {
+			frame.Kind, frame.SparesBaseLayer = protocol.T0, !updatesBase
+		}
 	}
 	return frame, nil
 }
@@ -82,15 +86,18 @@ func (p *vp8Parser) readLoopFilter(header *boolDecoder) bool {
 	return p.filterDeltas != previous
 }
 
-// readVP8RefreshFlags reports whether an inter frame updates a reference buffer or
-// the persistent entropy probabilities.
-func readVP8RefreshFlags(header *boolDecoder) bool {
-	header.readBits(2 + 7)              // partition count, y_ac_qi
-	header.skipOptionalFields(5, 5)     // quantizer deltas
-	bufferUpdates := header.readBits(6) // refresh and copy_buffer fields of the golden and alternate frames
-	header.readBits(2)                  // sign biases
-	refreshFlags := header.readBits(2)  // refresh_entropy_probs, refresh_last
-	return bufferUpdates != 0 || refreshFlags != 0
+// readVP8RefreshFlags reports whether an inter frame updates the last frame's buffer or the persistent
+// entropy probabilities, and whether it updates another buffer.
+func readVP8RefreshFlags(header *boolDecoder) (updatesBase, updatesOther bool) {
+	header.readBits(2 + 7)                                                     // partition count, y_ac_qi
+	header.skipOptionalFields(5, 5)                                            // quantizer deltas
+	for _, isRefreshed := range []bool{header.readFlag(), header.readFlag()} { // the golden and the alternate frame
+		if isRefreshed || header.readBits(2) != 0 { // copy_buffer
+			updatesOther = true
+		}
+	}
+	header.readBits(2)                           // sign biases
+	return header.readBits(2) != 0, updatesOther // refresh_entropy_probs, refresh_last
 }
 
 // boolDecoder is the arithmetic decoder of RFC 6386 section 7 for the probability

@@ -40,8 +40,13 @@ func (p *vp9Parser) ParseFrame(packet []byte) (Frame, error) {
 			return Frame{}, errors.New("the VP9 stream is no longer error-resilient, " +
 				"so this frame depends on a droppable one")
 		}
-	case isOneFrame && header.ShowFrame && !p.inheritsState && readVP9RefreshFlags(packet, header.Profile) == 0:
-		frame.Kind, p.hasT1 = protocol.T1, true
+	case isOneFrame && header.ShowFrame && !p.inheritsState:
+		const baseSlotFlag = 1
+		refreshFlags := readVP9RefreshFlags(packet, header.Profile)
+		if refreshFlags == 0 {
+			frame.Kind, p.hasT1 = protocol.T1, true
+		}
+		frame.SparesBaseLayer = refreshFlags != 0 && refreshFlags&baseSlotFlag == 0
 	}
 	return frame, nil
 }

@@ -22,11 +22,18 @@ const (
 	maxSampleDuration = math.MaxInt32 * time.Microsecond
 )
 
-// flagsByKind lets a reader restore each frame's kind. In these fields 1 is yes and 2 is no.
-var flagsByKind = [...]uint32{
-	protocol.Keyframe: mp4.SampleFlags{SampleDependsOn: 2}.Encode(),
-	protocol.T0:       mp4.SampleFlags{SampleDependsOn: 1, SampleIsNonSync: true}.Encode(),
-	protocol.T1:       mp4.SampleFlags{SampleDependsOn: 1, SampleIsDependedOn: 2, SampleIsNonSync: true}.Encode(),
+// getFlags lets a reader restore a picture's kind. In these fields 1 is yes and 2 is no.
+func getFlags(kind protocol.FrameKind, hasThirdLayer bool) uint32 {
+	flags := mp4.SampleFlags{SampleDependsOn: 1, SampleIsNonSync: true}
+	switch {
+	case kind == protocol.Keyframe:
+		flags = mp4.SampleFlags{SampleDependsOn: 2}
+	case kind == protocol.T1 && hasThirdLayer:
+		flags.SampleIsDependedOn = 1
+	case !kind.IsBase():
+		flags.SampleIsDependedOn = 2
+	}
+	return flags.Encode()
 }
 
 // createInitialization returns the tracks without samples. audio may be nil.
@@ -50,9 +57,9 @@ type trackRun struct {
 	isKeptIfEmpty bool
 }
 
-func (r *trackRun) addVideo(kind protocol.FrameKind, size uint32, duration, presentationOffset time.Duration) {
+func (r *trackRun) addVideo(flags, size uint32, duration, presentationOffset time.Duration) {
 	r.entries = append(r.entries, mp4.Sample{
-		Flags: flagsByKind[min(kind, protocol.T1)], Size: size, Dur: convertDuration(duration),
+		Flags: flags, Size: size, Dur: convertDuration(duration),
 		CompositionTimeOffset: int32(presentationOffset.Microseconds()),
 	})
 }
@@ -60,7 +67,7 @@ func (r *trackRun) addVideo(kind protocol.FrameKind, size uint32, duration, pres
 // addAudio appends count packets of one size and duration.
 func (r *trackRun) addAudio(count int64, size int, ticks int64) {
 	for range count {
-		r.entries = append(r.entries, mp4.Sample{Flags: flagsByKind[protocol.Keyframe], Size: uint32(size), Dur: uint32(ticks)})
+		r.entries = append(r.entries, mp4.Sample{Flags: getFlags(protocol.Keyframe, false), Size: uint32(size), Dur: uint32(ticks)})
 	}
 }
 

@@ -48,8 +48,8 @@ type Movie struct {
 	meter        FrameRateMeter
 
 	// start is the first timestamp. A timestamp minus origin is the time in the file, and lastTimestamp the highest such time.
-	start, origin, lastTimestamp time.Duration
-	epochHasAudio                bool
+	start, origin, lastTimestamp      time.Duration
+	epochHasAudio, epochHasThirdLayer bool
 
 	video           trackIndex
 	videoTimestamps []time.Duration
@@ -102,7 +102,7 @@ func (m *Movie) AddFormat(config protocol.StreamConfig, keyframe *protocol.Frame
 // StartEpoch announces the config of the next samples. It returns an error if the audio track cannot hold them.
 func (m *Movie) StartEpoch(config protocol.StreamConfig) error {
 	audio, err := NewAudioFormat(config)
-	m.epochHasAudio = audio != nil
+	m.epochHasAudio, m.epochHasThirdLayer = audio != nil, config.HasThirdLayer()
 	switch {
 	case audio == nil:
 	case m.Framing.audio == nil:
@@ -117,7 +117,7 @@ func (m *Movie) StartEpoch(config protocol.StreamConfig) error {
 
 // AddSample appends a sample, and returns its slot.
 func (m *Movie) AddSample(sample *Sample) (Slot, error) {
-	slot := Slot{Offset: m.size, Size: sample.Size, Kind: sample.Kind, audioTicks: m.timeline.endTicks}
+	slot := Slot{Offset: m.size, Size: sample.Size, Kind: sample.Kind, hasThirdLayer: m.epochHasThirdLayer, audioTicks: m.timeline.endTicks}
 	if slot.IsOmitted = sample.Kind == protocol.EventFrame; slot.IsOmitted {
 		return slot, nil
 	}

@@ -46,6 +46,7 @@ type Segment struct {
 	// Players join the two sides of a discontinuity, and stall or never end if that leaves a hole in a track.
 	// With IsFirst, the first picture is presented from its decode time on. With IsLast, the audio lasts as long as the video.
 	IsFirst, IsLast bool
+	HasThirdLayer   bool
 	// Audio is the format of the audio track. With nil, the segment omits audio samples.
 	Audio *AudioFormat
 	// EarlierSamples precede Samples without a gap, and tell where the previous segment's audio ends.
@@ -119,7 +120,7 @@ func (s *Segment) listVideo(placeSample func(index int)) trackRun {
 	var previous *Sample
 	addPrevious := func(end time.Duration) {
 		if previous != nil {
-			run.addVideo(previous.Kind, previous.Size, end-previous.Timestamp, previous.PresentationOffset)
+			run.addVideo(getFlags(previous.Kind, s.HasThirdLayer), previous.Size, end-previous.Timestamp, previous.PresentationOffset)
 		}
 	}
 	for index := range s.Samples {

@@ -22,6 +22,7 @@ type Slot struct {
 	packetTicks, silenceCount uint32
 	offsetTicks               int32
 	Kind                      protocol.FrameKind
+	hasThirdLayer             bool
 	// IsOmitted is true if the file lacks the frame's data, because it is an event or earlier audio covers its time.
 	IsOmitted bool
 }
@@ -84,7 +85,7 @@ func (f *Framing) EncodePrefix(slot *Slot, sequenceNumber uint32, duration time.
 		return silence, nil
 	}
 	if slot.Kind.IsVideo() {
-		video.addVideo(slot.Kind, slot.Size, duration, time.Duration(slot.offsetTicks)*time.Microsecond)
+		video.addVideo(getFlags(slot.Kind, slot.hasThirdLayer), slot.Size, duration, time.Duration(slot.offsetTicks)*time.Microsecond)
 	}
 	if !f.declaresAudio {
 		return encodeUndeclaredPrefix(slot, silence, sequenceNumber, video)

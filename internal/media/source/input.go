@@ -76,6 +76,8 @@ type InputOptions struct {
 	// FrameRate replaces the input's timestamps unless it is 0.
 	FrameRate  float64
 	OmitsAudio bool
+	// HasThirdLayer declares that the input was encoded as L1T3.
+	HasThirdLayer bool
 	// EndsAtEOF is true if the end of a pipe is the intended end of the input.
 	EndsAtEOF bool
 	OnWarning func(message string)
@@ -122,7 +124,7 @@ func openInput(ctx context.Context, name string, input io.ReadCloser, options In
 	}
 	return s.start(ctx, func(readOptions media.ReadOptions) error {
 		endErr := getEndError(input)
-		readOptions.FrameRate, readOptions.OmitsAudio = options.FrameRate, options.OmitsAudio
+		readOptions.FrameRate, readOptions.OmitsAudio, readOptions.HasThirdLayer = options.FrameRate, options.OmitsAudio, options.HasThirdLayer
 		readOptions.MayBeCut = errors.Is(endErr, ErrPipeClosed) && !options.EndsAtEOF
 		err := media.ReadFrames(input, readOptions)
 		if errors.Is(err, container.ErrTruncated) && errors.Is(endErr, ErrPipeClosed) {

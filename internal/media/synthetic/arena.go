@@ -35,10 +35,9 @@ type layout struct {
 // arena is the immutable part of a scene, shared by all encoders.
 type arena struct {
 	layout
-	tiles         []color.YCbCr // in raster order
-	path          []image.Point // a racer's top left corner, at each pixel of one lap
-	sprites       []*image.YCbCr
-	parameterSets []byte
+	tiles   []color.YCbCr // in raster order
+	path    []image.Point // a racer's top left corner, at each pixel of one lap
+	sprites []*image.YCbCr
 }
 
 // arenas is ordered from the largest. keyframeSize bounds an unpadded keyframe.
@@ -70,7 +69,7 @@ func (l layout) getBounds() image.Rectangle {
 }
 
 func (l layout) buildArena() *arena {
-	a := &arena{layout: l, path: l.buildPath(), parameterSets: encodeParameterSets(l.columnCount, l.rowCount)}
+	a := &arena{layout: l, path: l.buildPath()}
 	for _, rgb := range racerPalette[:l.racerCount] {
 		a.sprites = append(a.sprites, drawSprite(l.racerSize, rgb))
 	}

@@ -1,5 +1,5 @@
 // Package synthetic stands in for a game's encoder. It emits valid Constrained
-// Baseline H.264 (Annex B) with two temporal layers: racers circling an arena,
+// Baseline H.264 (Annex B) with two or three temporal layers: racers circling an arena,
 // tagged in an SEI message and padded to realistic sizes. It can add an Opus track.
 // journal/synthetic-encoder.md explains the design.
 package synthetic
@@ -43,6 +43,8 @@ type Config struct {
 	FrameSizeCV float64
 	// AudioKbps is the bitrate of an audio track, or 0 for none.
 	AudioKbps int
+	// HasThirdLayer replaces the pattern T0, T1 with T0, T2, T1, T2.
+	HasThirdLayer bool
 }
 
 // DefaultConfig returns the configuration of a typical match.
@@ -90,9 +92,10 @@ type Frame struct {
 // Encoder produces one stream. Encode, GetNextFrameTime and StartEpoch belong to one
 // goroutine; the other methods are safe for concurrent use.
 type Encoder struct {
-	config    Config
-	gopLength int
-	scene     scene
+	config        Config
+	gopLength     int
+	scene         scene
+	parameterSets []byte
 
 	bitrateKbps       atomic.Int64
 	keyframeRequested atomic.Bool
@@ -104,10 +107,12 @@ type Encoder struct {
 	timestampBase time.Duration
 	matchHash     uint64
 	previousID    protocol.FrameID
-	previousKind  protocol.FrameKind // of the latest picture
-	baseSequence  uint32
-	deltaBuffers  frameBuffers
-	audioPayload  []byte
+	cursor        protocol.Cursor // after the latest picture
+	// pattern has the kinds from one base frame to the next, and patternIndex is that of the latest picture.
+	pattern      []protocol.FrameKind
+	patternIndex int
+	deltaBuffers frameBuffers
+	audioPayload []byte
 	// These count from the start of the epoch.
 	pictureCount, audioFrameCount int
 }
@@ -145,8 +150,16 @@ func NewEncoder(config Config) (*Encoder, error) {
 		random:    rand.New(rand.NewPCG(config.Seed, matchHash)),
 		matchHash: matchHash,
 	}
-	e.sizes = newSizeModel(e.gopLength, config.KeyframeSizeRatio, config.FrameSizeCV)
+	layers := twoLayers
+	if config.HasThirdLayer {
+		layers = threeLayers
+	}
+	e.sizes = newSizeModel(layers, e.gopLength, config.KeyframeSizeRatio, config.FrameSizeCV)
 	e.scene = newScene(selectArena(e.sizes.getPictureBudget(config.BitrateKbps)), e.random)
+	// Racers move equally far between two base frames, because the arena bounds a motion vector.
+	e.pattern, e.scene.speed = layers.pattern, 2/float64(len(layers.pattern))
+	e.parameterSets = encodeParameterSets(e.scene.columnCount, e.scene.rowCount, config.HasThirdLayer)
+	e.slices.hasThirdLayer = config.HasThirdLayer
 	e.SetBitrate(config.BitrateKbps)
 	e.StartEpoch(1, 0)
 	return e, nil
@@ -155,7 +168,7 @@ func NewEncoder(config Config) (*Encoder, error) {
 // StreamConfig returns the configuration to publish with. Its Epoch is 0.
 func (e *Encoder) StreamConfig() protocol.StreamConfig {
 	size := e.scene.getBounds().Size()
-	return protocol.StreamConfig{
+	config := protocol.StreamConfig{
 		Codec:                  codecString,
 		Width:                  size.X,
 		Height:                 size.Y,
@@ -163,6 +176,10 @@ func (e *Encoder) StreamConfig() protocol.StreamConfig {
 		KeyframeIntervalMillis: int(GetFrameTime(e.gopLength).Milliseconds()),
 		Audio:                  e.getAudioConfig(),
 	}
+	if e.config.HasThirdLayer {
+		config.LayerCount = protocol.MaxLayerCount
+	}
+	return config
 }
 
 // StartEpoch makes the next frame a keyframe with sequence 1 and timestamp timestampBase.
@@ -215,19 +232,15 @@ func (e *Encoder) Encode(captureTime time.Duration) Frame {
 func (e *Encoder) encodePicture(frame *Frame) {
 	index := e.pictureCount
 	periodic := index%e.gopLength == 0
-	frame.Reference = e.baseSequence
-	switch {
-	case e.keyframeRequested.Swap(false) || periodic:
-		frame.Kind, frame.Reference, frame.ExtraKeyframe = protocol.Keyframe, 0, !periodic
-	case e.previousKind.IsBase():
-		frame.Kind = protocol.T1
-	default:
-		frame.Kind = protocol.T0
+	e.patternIndex = (e.patternIndex + 1) % len(e.pattern)
+	if frame.Kind = e.pattern[e.patternIndex]; e.keyframeRequested.Swap(false) || periodic {
+		frame.Kind, frame.ExtraKeyframe, e.patternIndex = protocol.Keyframe, !periodic, 0
 	}
+	frame.Reference = e.cursor.GetReference(frame.Kind)
 	e.slices.frameBuffers = e.selectBuffers(frame.Kind)
 	payload := e.slices.payload[:0]
 	if frame.Kind == protocol.Keyframe {
-		payload = append(payload, e.scene.parameterSets...)
+		payload = append(payload, e.parameterSets...)
 	}
 	slice := e.slices.encodeSlice(&e.scene, frame.Kind, index)
 	size := e.sizes.drawSize(e.random, frame.Kind, e.getOutputKbps())
@@ -236,8 +249,6 @@ func (e *Encoder) encodePicture(frame *Frame) {
 	payload = append(payload, slice...)
 	e.sizes.recordSize(len(payload))
 
-	e.pictureCount, e.previousKind, e.slices.payload, frame.Payload = index+1, frame.Kind, payload, payload
-	if frame.Kind.IsBase() {
-		e.baseSequence = frame.Sequence
-	}
+	e.pictureCount, e.slices.payload, frame.Payload = index+1, payload, payload
+	e.cursor.Advance(&frame.FrameHeader)
 }

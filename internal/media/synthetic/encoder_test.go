@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"runtime"
 	"strings"
 	"testing"
@@ -66,6 +67,45 @@ func TestPicturesAreExact(t *testing.T) {
 					t.Errorf("%d wrong pictures, from sequence %d", len(wrong), wrong[0])
 				}
 			})
+		}
+	}
+}
+
+func TestEveryDecodableSubsetOfThreeLayersIsExact(t *testing.T) {
+	testenv.RequireLongTests(t)
+	// The longer run covers a whole lap and the wraparound of frame_num.
+	for bitrateKbps, frameCount := range map[int]int{150: 2000, 2500: 100} {
+		encoder := newTestEncoder(t, func(c *Config) {
+			c.BitrateKbps, c.KeyframeInterval, c.HasThirdLayer = bitrateKbps, 22*time.Second, true
+		})
+		random, cursor := rand.New(rand.NewPCG(1, 2)), protocol.Cursor{}
+		wrong := findWrongPictures(t, encoder, frameCount, func(frame *Frame) bool {
+			if frame.Sequence == 7 || frame.Sequence == 41 {
+				encoder.RequestKeyframe()
+			}
+			isKept := frame.Kind.IsBase() || cursor.CanDecode(&frame.FrameHeader) && random.IntN(3) > 0
+			if isKept {
+				cursor.Advance(&frame.FrameHeader)
+			}
+			return isKept
+		})
+		if len(wrong) > 0 {
+			t.Errorf("%d kbit/s: %d wrong pictures, from sequence %d", bitrateKbps, len(wrong), wrong[0])
+		}
+	}
+}
+
+func TestThreeLayersShareTheBytes(t *testing.T) {
+	encoder := newTestEncoder(t, func(c *Config) { c.HasThirdLayer = true })
+	const frameCount = 120 * FrameRate
+	var shares [protocol.T2 + 1]float64
+	for range frameCount {
+		frame := encoder.Encode(0)
+		shares[max(frame.Kind, protocol.T0)] += float64(len(frame.Payload)) / frameCount / getMeanFrameSize(encoder.config.BitrateKbps)
+	}
+	for kind, expected := range [...]float64{protocol.T0: 0.4, protocol.T1: 0.2, protocol.T2: 0.4} {
+		if math.Abs(shares[kind]-expected) > 0.015 {
+			t.Errorf("%v has %.3f of the bitrate; expected %v", protocol.FrameKind(kind), shares[kind], expected)
 		}
 	}
 }

@@ -17,7 +17,7 @@ const (
 	racerSpeed     = 5
 	surgeDistance  = 100
 	surgeFrequency = 0.02
-	// maxRacerStep bounds a racer's progress from a reference, two frames earlier.
+	// maxRacerStep bounds a racer's progress from a reference, two frames earlier at full speed.
 	maxRacerStep = 2*(racerSpeed+surgeDistance*surgeFrequency) + 1
 	clockLength  = len("00:00")
 )
@@ -27,6 +27,8 @@ type scene struct {
 	*arena
 	clockTiles image.Rectangle
 	phases     [maxRacerCount]float64
+	// speed scales the racers' time.
+	speed float64
 }
 
 // sceneState is everything that differs between two pictures of a scene.
@@ -36,7 +38,7 @@ type sceneState struct {
 }
 
 func newScene(arena *arena, random *rand.Rand) scene {
-	s := scene{arena: arena, clockTiles: arena.getTextTiles(clockLength, arena.clockRow)}
+	s := scene{arena: arena, speed: 1, clockTiles: arena.getTextTiles(clockLength, arena.clockRow)}
 	for racer := range s.phases {
 		s.phases[racer] = 2 * math.Pi * random.Float64()
 	}
@@ -46,9 +48,10 @@ func newScene(arena *arena, random *rand.Rand) scene {
 func (s *scene) computeState(frameIndex int) sceneState {
 	minutes, seconds := byte(frameIndex/FrameRate/60%100), byte(frameIndex/FrameRate%60)
 	state := sceneState{clock: [...]byte{'0' + minutes/10, '0' + minutes%10, ':', '0' + seconds/10, '0' + seconds%10}}
+	raceTime := s.speed * float64(frameIndex)
 	for racer := range s.racerCount {
-		surge := int(surgeDistance * (1 + math.Sin(s.phases[racer]+surgeFrequency*float64(frameIndex))))
-		state.positions[racer] = s.path[(racer*len(s.path)/s.racerCount+racerSpeed*frameIndex+surge)%len(s.path)]
+		surge := int(surgeDistance * (1 + math.Sin(s.phases[racer]+surgeFrequency*raceTime)))
+		state.positions[racer] = s.path[(racer*len(s.path)/s.racerCount+int(racerSpeed*raceTime)+surge)%len(s.path)]
 	}
 	return state
 }

@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// T0 and T1 frames share their bytes 60:40, as in real L1T2 encoders.
-	t0Weight, t1Weight = 0.6, 0.4
 	// maxKeyframeShare is the most of a GOP's bytes that its keyframe takes.
 	maxKeyframeShare = 0.75
 	// correctionFrameCount is the time constant, in frames, with which rate control
@@ -17,25 +15,43 @@ const (
 	correctionFrameCount = 2 * FrameRate
 )
 
+// layerStructure is the kinds from one base frame to the next, and the relative size of each kind.
+type layerStructure struct {
+	pattern []protocol.FrameKind
+	weights [protocol.T2 + 1]float64
+}
+
+var (
+	// T0 and T1 frames share their bytes 60:40, as in real L1T2 encoders.
+	twoLayers = layerStructure{[]protocol.FrameKind{protocol.T0, protocol.T1}, [...]float64{0, 0.6, 0.4, 0}}
+	// With the default keyframes, these layers have 40%, 20% and 40% of the bytes.
+	threeLayers = layerStructure{[]protocol.FrameKind{protocol.T0, protocol.T2, protocol.T1, protocol.T2}, [...]float64{0, 1, 0.7, 0.7}}
+)
+
 // sizeModel draws log-normal frame sizes whose mean matches the bitrate.
 type sizeModel struct {
 	gopLength int
-	ratios    [3]float64 // nominal size over the mean frame size, by protocol.FrameKind
+	ratios    [protocol.T2 + 1]float64 // nominal size over the mean frame size, by protocol.FrameKind
 	sigma     float64
 	excess    float64 // bytes emitted beyond the nominal sizes
 }
 
-func newSizeModel(gopLength int, keyframeRatio, cv float64) sizeModel {
+func newSizeModel(layers layerStructure, gopLength int, keyframeRatio, cv float64) sizeModel {
 	keyframeRatio = min(keyframeRatio, maxKeyframeShare*float64(gopLength))
-	t0Count, t1Count := (gopLength-1)/2, gopLength/2
-	scale := (float64(gopLength) - keyframeRatio) / (t0Weight*float64(t0Count) + t1Weight*float64(t1Count))
-	return sizeModel{
-		gopLength: gopLength,
-		ratios: [3]float64{
-			protocol.Keyframe: keyframeRatio, protocol.T0: scale * t0Weight, protocol.T1: scale * t1Weight,
-		},
-		sigma: math.Sqrt(math.Log1p(cv * cv)),
+	var counts [protocol.T2 + 1]float64
+	for index := 1; index < gopLength; index++ {
+		counts[layers.pattern[index%len(layers.pattern)]]++
 	}
+	totalWeight := 0.0
+	for kind, count := range counts {
+		totalWeight += layers.weights[kind] * count
+	}
+	model := sizeModel{gopLength: gopLength, sigma: math.Sqrt(math.Log1p(cv * cv))}
+	for kind, weight := range layers.weights {
+		model.ratios[kind] = (float64(gopLength) - keyframeRatio) / totalWeight * weight
+	}
+	model.ratios[protocol.Keyframe] = keyframeRatio
+	return model
 }
 
 func getMeanFrameSize(bitrateKbps int) float64 { return float64(bitrateKbps) * 1000 / 8 / FrameRate }

@@ -14,9 +14,11 @@ import (
 // missing reference makes every later picture of the GOP wrong.
 type sliceEncoder struct {
 	*frameBuffers
-	reference   sceneState
-	frameNumber uint8 // wraps at frameNumberBits
-	idrID       uint16
+	hasThirdLayer bool
+	// reference is the picture that the current slice predicts from, and baseState that of the latest base frame.
+	reference, baseState sceneState
+	frameNumber          uint8 // wraps at frameNumberBits
+	idrID                uint16
 }
 
 // encodeSlice returns a NAL unit that the next call overwrites.
@@ -26,14 +28,21 @@ func (e *sliceEncoder) encodeSlice(scene *scene, kind protocol.FrameKind, frameI
 	if kind == protocol.Keyframe {
 		e.frameNumber, e.idrID, unitType = 0, e.idrID+1, nal.TypeIDRSlice
 	}
-	writeSliceHeader(&e.writer, kind, e.frameNumber, e.idrID)
+	if kind != protocol.T2 {
+		e.reference = e.baseState
+	}
+	isReference := kind.IsBase() || kind == protocol.T1 && e.hasThirdLayer
+	e.writeSliceHeader(kind, isReference)
 	if kind == protocol.Keyframe {
 		e.writeIntraPicture(scene, &state)
 	} else {
 		e.writeInterPicture(scene, &state)
 	}
+	if isReference {
+		e.reference, e.frameNumber, referenceIDC = state, e.frameNumber+1, 1
+	}
 	if kind.IsBase() {
-		e.reference, e.frameNumber, referenceIDC = state, e.frameNumber+1, 3
+		e.baseState, referenceIDC = state, 3
 	}
 	e.unit = e.writer.AppendUnit(e.unit[:0], referenceIDC, unitType)
 	return e.unit

@@ -22,18 +22,23 @@ const (
 	intraTypeOffset = 5
 )
 
-func encodeParameterSets(columnCount, rowCount int) []byte {
+func encodeParameterSets(columnCount, rowCount int, hasThirdLayer bool) []byte {
+	// A T1 frame that is a reference takes a buffer and a frame_num, which has a gap where a relay drops it.
+	referenceCount, allowsGaps := 1, 0
+	if hasThirdLayer {
+		referenceCount, allowsGaps = 2, 1
+	}
 	var w nal.Writer
 	w.WriteBits(profileAndLevel, 24)
 	w.WriteUnsigned(0)                   // seq_parameter_set_id
 	w.WriteUnsigned(frameNumberBits - 4) // log2_max_frame_num_minus4
 	w.WriteUnsigned(2)                   // pic_order_cnt_type: output order is decoding order
-	w.WriteUnsigned(1)                   // max_num_ref_frames
-	w.WriteBits(0, 1)                    // gaps_in_frame_num_value_allowed_flag
+	w.WriteUnsigned(referenceCount)      // max_num_ref_frames
+	w.WriteBits(allowsGaps, 1)           // gaps_in_frame_num_value_allowed_flag
 	w.WriteUnsigned(columnCount - 1)
 	w.WriteUnsigned(rowCount - 1)
 	w.WriteBits(0b1101, 4) // frame_mbs_only, direct_8x8_inference, no cropping, VUI present
-	writeVUI(&w)
+	writeVUI(&w, referenceCount)
 	units := w.AppendUnit(nil, 3, nal.TypeSPS)
 
 	w.WriteBits(0b11_00, 4)   // both parameter set IDs 0; CAVLC; no field order
@@ -45,22 +50,23 @@ func encodeParameterSets(columnCount, rowCount int) []byte {
 	return w.AppendUnit(units, 3, nal.TypePPS)
 }
 
-func writeVUI(w *nal.Writer) {
-	w.WriteBits(0b00_1_101_0_1, 8) // no aspect ratio or overscan; unspecified format, limited range, color description
-	w.WriteBits(0x010101, 24)      // BT.709 primaries, transfer and matrix
-	w.WriteBits(0b01, 2)           // no chroma location; timing present
-	w.WriteBits(1, 32)             // num_units_in_tick
-	w.WriteBits(2*FrameRate, 32)   // time_scale
-	w.WriteBits(0b0000_11, 6)      // no fixed rate, HRD or pic_struct; bitstream restriction; vectors unrestricted
-	w.WriteUnsigned(0)             // max_bytes_per_pic_denom
-	w.WriteUnsigned(0)             // max_bits_per_mb_denom
-	w.WriteUnsigned(9)             // log2_max_mv_length_horizontal
-	w.WriteUnsigned(9)             // log2_max_mv_length_vertical
-	w.WriteUnsigned(0)             // max_num_reorder_frames
-	w.WriteUnsigned(1)             // max_dec_frame_buffering
+func writeVUI(w *nal.Writer, referenceCount int) {
+	w.WriteBits(0b00_1_101_0_1, 8)  // no aspect ratio or overscan; unspecified format, limited range, color description
+	w.WriteBits(0x010101, 24)       // BT.709 primaries, transfer and matrix
+	w.WriteBits(0b01, 2)            // no chroma location; timing present
+	w.WriteBits(1, 32)              // num_units_in_tick
+	w.WriteBits(2*FrameRate, 32)    // time_scale
+	w.WriteBits(0b0000_11, 6)       // no fixed rate, HRD or pic_struct; bitstream restriction; vectors unrestricted
+	w.WriteUnsigned(0)              // max_bytes_per_pic_denom
+	w.WriteUnsigned(0)              // max_bits_per_mb_denom
+	w.WriteUnsigned(9)              // log2_max_mv_length_horizontal
+	w.WriteUnsigned(9)              // log2_max_mv_length_vertical
+	w.WriteUnsigned(0)              // max_num_reorder_frames
+	w.WriteUnsigned(referenceCount) // max_dec_frame_buffering
 }
 
-func writeSliceHeader(w *nal.Writer, kind protocol.FrameKind, frameNumber uint8, idrID uint16) {
+func (e *sliceEncoder) writeSliceHeader(kind protocol.FrameKind, isReference bool) {
+	w := &e.writer
 	const sliceTypeP, sliceTypeI = 5, 7
 	sliceType := sliceTypeP
 	if kind == protocol.Keyframe {
@@ -69,15 +75,21 @@ func writeSliceHeader(w *nal.Writer, kind protocol.FrameKind, frameNumber uint8,
 	w.WriteUnsigned(0) // first_mb_in_slice
 	w.WriteUnsigned(sliceType)
 	w.WriteUnsigned(0) // pic_parameter_set_id
-	w.WriteBits(int(frameNumber), frameNumberBits)
-	switch kind {
-	case protocol.Keyframe:
-		w.WriteUnsigned(int(idrID))
-		w.WriteBits(0, 2) // no_output_of_prior_pics_flag, long_term_reference_flag
-	case protocol.T0:
-		w.WriteBits(0, 3) // default reference count and list; sliding window marking
-	case protocol.T1:
+	w.WriteBits(int(e.frameNumber), frameNumberBits)
+	switch {
+	case kind == protocol.Keyframe:
+		w.WriteUnsigned(int(e.idrID))
+		w.WriteBits(0, 1) // no_output_of_prior_pics_flag
+	case kind == protocol.T0 && e.hasThirdLayer:
+		w.WriteBits(0b01, 2) // default reference count; modified list
+		w.WriteUnsigned(0)   // modification_of_pic_nums_idc: subtract
+		w.WriteUnsigned(1)   // abs_diff_pic_num_minus1: skip the T1 frame
+		w.WriteUnsigned(3)   // end of the modifications
+	default:
 		w.WriteBits(0, 2) // default reference count and list
+	}
+	if isReference {
+		w.WriteBits(0, 1) // short-term, sliding window marking
 	}
 	w.WriteSigned(0)   // slice_qp_delta
 	w.WriteUnsigned(1) // disable_deblocking_filter_idc

@@ -34,7 +34,22 @@ func getTrack(frame *record.Outline) int {
 }
 
 // span is the first and the last frame of one track in a run, or zero if the run has none.
-type span struct{ first, last record.Outline }
+type span struct {
+	first, last record.Outline
+	// baseSequence is that of the latest base frame at last, or 0 if the span has only T2 frames.
+	baseSequence uint32
+}
+
+// getBaseSequence returns the latest base frame at a picture, or 0 for a T2 frame, which does not name it.
+func getBaseSequence(frame record.Outline) uint32 {
+	switch frame.Kind {
+	case protocol.T1:
+		return frame.Reference
+	case protocol.T2:
+		return 0
+	}
+	return frame.Sequence
+}
 
 // run is a range of consecutive frames that were checked.
 type run struct {
@@ -47,7 +62,10 @@ func (r *run) join(later *run) run {
 	joined := run{Range: record.Range{First: r.First, Last: later.Last}}
 	for track, early := range r.tracks {
 		late := later.tracks[track]
-		joined.tracks[track] = span{first: cmp.Or(early.first, late.first), last: cmp.Or(late.last, early.last)}
+		joined.tracks[track] = span{
+			first: cmp.Or(early.first, late.first), last: cmp.Or(late.last, early.last),
+			baseSequence: cmp.Or(late.baseSequence, early.baseSequence),
+		}
 	}
 	return joined
 }
@@ -84,7 +102,7 @@ func (h *History) AddFrame(frame record.Outline) error {
 		return err
 	}
 	merged, start, end := run{Range: record.Range{First: frame.Sequence, Last: frame.Sequence}}, index, index
-	merged.tracks[track], h.hasTrack[track] = span{frame, frame}, true
+	merged.tracks[track], h.hasTrack[track] = span{frame, frame, getBaseSequence(frame)}, true
 	if index > 0 && h.runs[index-1].Last == frame.Sequence-1 {
 		merged, start = h.runs[index-1].join(&merged), index-1
 	}
@@ -102,14 +120,20 @@ func (h *History) AddFrame(frame record.Outline) error {
 func (h *History) checkNeighbors(index int, frame record.Outline) error {
 	for track, hasTrack := range h.hasTrack {
 		var earlier, later record.Outline
+		var baseSequence uint32
 		for other := index - 1; hasTrack && other >= 0 && earlier.Sequence == 0; other-- {
-			earlier = h.runs[other].tracks[track].last
+			earlier, baseSequence = h.runs[other].tracks[track].last, h.runs[other].tracks[track].baseSequence
 		}
 		for other := index; hasTrack && other < len(h.runs) && later.Sequence == 0; other++ {
 			later = h.runs[other].tracks[track].first
 		}
 		if err := cmp.Or(checkOrder(earlier, frame), checkOrder(frame, later)); err != nil {
 			return err
+		}
+		if earlier.Kind == protocol.T2 {
+			if err := checkReference(earlier, frame, baseSequence); err != nil {
+				return err
+			}
 		}
 		if track == videoTrack && frame.Reference > earlier.Sequence {
 			if _, isOtherTrack := h.findRun(frame.Reference); isOtherTrack {
@@ -176,10 +200,6 @@ func newTrackReferenceError(frame record.Outline) error {
 
 // checkOrder takes two frames of which earlier does not have the higher sequence. Either may be zero.
 func checkOrder(earlier, later record.Outline) error {
-	baseSequence := earlier.Reference
-	if earlier.Kind.IsBase() {
-		baseSequence = earlier.Sequence
-	}
 	switch {
 	case earlier == later || earlier.Sequence == 0 || later.Sequence == 0:
 	case earlier.Sequence == later.Sequence:
@@ -196,7 +216,24 @@ func checkOrder(earlier, later record.Outline) error {
 	case later.Timestamp <= earlier.Timestamp:
 		return protocol.Errorf(protocol.CodeBadFrame, "frame %d has timestamp %v, which is not after the previous %v of frame %d",
 			later.Sequence, later.Timestamp.Duration(), earlier.Timestamp.Duration(), earlier.Sequence)
-	case later.Kind.HasReference() && later.Reference <= earlier.Sequence && later.Reference != baseSequence:
+	default:
+		return checkReference(earlier, later, getBaseSequence(earlier))
+	}
+	return nil
+}
+
+// checkReference takes the latest base frame at the picture earlier, or 0 if that is unknown.
+func checkReference(earlier, later record.Outline, baseSequence uint32) error {
+	switch {
+	case !later.Kind.HasReference() || later.Reference > earlier.Sequence:
+	case later.Kind == protocol.T2:
+		if later.Reference != earlier.Sequence {
+			return protocol.Errorf(protocol.CodeBadFrame, "T2 frame %d references frame %d, but frame %d is a later picture",
+				later.Sequence, later.Reference, earlier.Sequence)
+		}
+	case baseSequence == 0 && later.Reference == earlier.Sequence:
+		return protocol.Errorf(protocol.CodeBadFrame, "frame %d references frame %d, which is T2", later.Sequence, later.Reference)
+	case baseSequence != 0 && later.Reference != baseSequence:
 		return protocol.Errorf(protocol.CodeBadFrame, "frame %d references frame %d; at frame %d, the latest base frame is %d",
 			later.Sequence, later.Reference, earlier.Sequence, baseSequence)
 	}

@@ -17,15 +17,12 @@ var (
 )
 
 func drawEpoch(t *rapid.T, kinds []protocol.FrameKind) []record.Outline {
-	frames, baseSequence := []record.Outline{{Sequence: 1}}, uint32(1)
+	frames, cursor := []record.Outline{{Sequence: 1}}, protocol.Cursor{FrameID: protocol.FrameID{Sequence: 1}, BaseSequence: 1}
 	for index, kind := range rapid.SliceOfN(rapid.SampledFrom(kinds), 1, 12).Draw(t, "kinds") {
 		frame := record.Outline{Sequence: uint32(index + 2), Kind: kind, Timestamp: protocol.Microseconds(index + 1)}
-		if frame.Kind.HasReference() {
-			frame.Reference = baseSequence
-		}
-		if frames = append(frames, frame); frame.Kind.IsBase() {
-			baseSequence = frame.Sequence
-		}
+		frame.Reference = cursor.GetReference(kind)
+		frames = append(frames, frame)
+		cursor.Advance(&protocol.FrameHeader{FrameID: protocol.FrameID{Sequence: frame.Sequence}, Kind: kind, Reference: frame.Reference})
 	}
 	return frames
 }
@@ -40,7 +37,7 @@ func addInRandomOrder(t *rapid.T, frames []record.Outline) (err error) {
 
 func TestValidFramesAreAcceptedInAnyOrderAndTwice(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		if err := addInRandomOrder(t, slices.Repeat(drawEpoch(t, allKinds), 2)); err != nil {
+		if err := addInRandomOrder(t, slices.Repeat(drawEpoch(t, append(slices.Clone(allKinds), protocol.T2)), 2)); err != nil {
 			t.Fatal(err)
 		}
 	})
@@ -57,6 +54,27 @@ func TestOneInvalidFrameIsDetectedInAnyOrder(t *testing.T) {
 		}
 		if addInRandomOrder(t, frames) == nil {
 			t.Fatalf("%+v was accepted", *frame)
+		}
+	})
+}
+
+// A T2 frame does not name its base frame, so a frame that arrives before its predecessors cannot always be checked.
+func TestWrongReferenceAmongThreeLayersIsDetectedInOrder(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		frames := drawEpoch(t, []protocol.FrameKind{protocol.T0, protocol.T1, protocol.T2, protocol.Audio})
+		frame := &frames[rapid.IntRange(1, len(frames)-1).Draw(t, "index")]
+		reference := rapid.Uint32Range(1, frame.Sequence-1).Draw(t, "reference")
+		isValid := !frame.Kind.HasReference() || reference == frame.Reference
+		if !isValid {
+			frame.Reference = reference
+		}
+		var history History
+		var err error
+		for _, added := range frames {
+			err = cmp.Or(err, history.AddFrame(added))
+		}
+		if isValid != (err == nil) {
+			t.Fatalf("%+v has the error %v", *frame, err)
 		}
 	})
 }

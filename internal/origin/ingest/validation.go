@@ -31,9 +31,9 @@ type epochChecks struct {
 
 // checkConfig refuses a later connection whose frames the epoch's subscribers could not decode.
 func (c *epochChecks) checkConfig(config *protocol.StreamConfig) error {
-	if config.Audio != c.config.Audio || config.ReorderDepth != c.config.ReorderDepth {
+	if config.Audio != c.config.Audio || config.ReorderDepth != c.config.ReorderDepth || config.HasThirdLayer() != c.config.HasThirdLayer() {
 		return protocol.Errorf(protocol.CodeBadRequest,
-			"the config's audio or reorder_depth differs from an earlier Publish with this grant; a change needs a new grant")
+			"the config's audio, layer_count or reorder_depth differs from an earlier Publish with this grant; a change needs a new grant")
 	}
 	return nil
 }

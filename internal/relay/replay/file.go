@@ -21,7 +21,7 @@ type fileWriter struct {
 	writer *media.Writer
 }
 
-func (*fileWriter) acceptsKind(protocol.FrameKind) bool { return false }
+func (*fileWriter) acceptsKind(kind protocol.FrameKind) bool { return kind == protocol.T2 }
 
 func (f *fileWriter) writeConfig(config protocol.StreamConfig) (err error) {
 	if f.writer == nil {

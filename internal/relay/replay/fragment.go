@@ -91,7 +91,7 @@ func (p *plan) packageSegment(
 	described := isobmff.Segment{
 		FirstSequence: segment.First, Start: segment.Start.Duration() - form.shift, End: segment.End.Duration() - form.shift,
 		EarlierSamples: samples[:earlierCount], Samples: samples[earlierCount:],
-		Audio: audio, IsFirst: form.isFirst, IsLast: form.isLast,
+		Audio: audio, IsFirst: form.isFirst, IsLast: form.isLast, HasThirdLayer: epoch.Descriptor.Config.HasThirdLayer(),
 	}
 	layout, err := described.LayOut()
 	if err != nil {

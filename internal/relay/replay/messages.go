@@ -39,7 +39,7 @@ func parseInterval(query url.Values) (interval, error) {
 
 // sink consumes a replay.
 type sink interface {
-	// acceptsKind reports whether writeFrame takes the frames of kind, which is not video.
+	// acceptsKind reports whether writeFrame takes the frames of kind, which is T2 or not video.
 	acceptsKind(kind protocol.FrameKind) bool
 	writeConfig(config protocol.StreamConfig) error
 	writeFrame(frame *protocol.Frame) error
@@ -52,7 +52,7 @@ type messageWriter struct {
 	buffer     []byte
 	frameCount int
 	// The client declares these.
-	hasAudio, hasEvents, acceptsReordering bool
+	hasAudio, hasEvents, hasT2, acceptsReordering bool
 }
 
 func newMessageWriter(w http.ResponseWriter, query url.Values) (*messageWriter, error) {
@@ -61,16 +61,20 @@ func newMessageWriter(w http.ResponseWriter, query url.Values) (*messageWriter, 
 		return nil, protocol.Errorf(protocol.CodeBadRequest,
 			"%s %.40q must be true or false", protocol.ReorderingParameter, reordering)
 	}
+	layerCount := cmp.Or(query.Get(protocol.LayerCountParameter), "2")
+	if layerCount != "2" && layerCount != "3" {
+		return nil, protocol.Errorf(protocol.CodeBadRequest, "%s %.40q must be 2 or 3", protocol.LayerCountParameter, layerCount)
+	}
 	tracks := query.Get(protocol.TracksParameter)
 	return &messageWriter{
 		output:   bufio.NewWriterSize(w, outputBufferSize),
 		hasAudio: protocol.DeclaresTrack(tracks, protocol.TrackAudio), hasEvents: protocol.DeclaresTrack(tracks, protocol.TrackEvents),
-		acceptsReordering: reordering == "true",
+		acceptsReordering: reordering == "true", hasT2: layerCount == "3",
 	}, nil
 }
 
 func (m *messageWriter) acceptsKind(kind protocol.FrameKind) bool {
-	return kind == protocol.Audio && m.hasAudio || kind == protocol.EventFrame && m.hasEvents
+	return kind == protocol.Audio && m.hasAudio || kind == protocol.EventFrame && m.hasEvents || kind == protocol.T2 && m.hasT2
 }
 
 func (m *messageWriter) writeMessage(message protocol.Message) error {
@@ -87,6 +91,9 @@ func (m *messageWriter) writeConfig(config protocol.StreamConfig) error {
 	}
 	if !m.hasAudio {
 		config.Audio = protocol.AudioConfig{}
+	}
+	if !m.hasT2 {
+		config.LayerCount = 0
 	}
 	return m.writeMessage(&config)
 }

@@ -149,7 +149,9 @@ func (s *epochStream) writeFrame(stored *record.Record) error {
 			return err
 		}
 	}
-	s.cursor.Advance(&frame.FrameHeader)
+	if s.cursor.Advance(&frame.FrameHeader); frame.Kind == protocol.T2 && !s.output.acceptsKind(frame.Kind) {
+		return nil
+	}
 	return s.output.writeFrame(frame)
 }
 

@@ -19,18 +19,13 @@ var opusConfig = protocol.AudioConfig{Codec: "opus", SampleRate: 48_000, Channel
 
 // parseFrames takes a kind (K, P, A, or - for an absent frame) and milliseconds for each sequence, as in "K0 A20".
 func parseFrames(text string) (frames []protocol.FrameHeader) {
-	var reference uint32
+	var cursor protocol.Cursor
 	for index, field := range strings.Fields(text) {
 		frame := protocol.FrameHeader{FrameID: protocol.FrameID{Epoch: 1, Sequence: uint32(index + 1)}}
-		frame.Kind = map[byte]protocol.FrameKind{'P': protocol.T0, 'A': protocol.Audio}[field[0]]
+		frame.Kind = map[byte]protocol.FrameKind{'P': protocol.T0, 'M': protocol.T1, 'U': protocol.T2, 'A': protocol.Audio}[field[0]]
 		frame.Timestamp, _ = time.ParseDuration(field[1:] + "ms")
-		if frame.Kind.HasReference() {
-			frame.Reference = reference
-		}
-		if frame.Kind.IsBase() {
-			reference = frame.Sequence
-		}
-		if field != "-" {
+		frame.Reference = cursor.GetReference(frame.Kind)
+		if cursor.Advance(&frame); field != "-" {
 			frames = append(frames, frame)
 		}
 	}
@@ -91,6 +86,16 @@ func TestReplayHasTheTracksThatItsClientDeclares(t *testing.T) {
 			t.Errorf("%s with ?%s gives %q; expected %q", test.frames, test.query, actual, test.expected)
 		}
 	}
+}
+
+func TestReplayOmitsT2FramesWithoutADeclaration(t *testing.T) {
+	for query, expected := range map[string]string{"": "config 1 3 6", "layer_count=3": "config 1 2 3 4 5 6"} {
+		if actual := formatMessages(t, protocol.StreamConfig{LayerCount: 3}, "K0 U1 M2 U3 U4 P5", query); actual != expected {
+			t.Errorf("?%s gives %q; expected %q", query, actual, expected)
+		}
+	}
+	_, err := newMessageWriter(httptest.NewRecorder(), url.Values{"layer_count": {"4"}})
+	testenv.RequireErrorContains(t, err, `layer_count "4" must be 2 or 3`)
 }
 
 func TestReorderedReplayNeedsADeclaration(t *testing.T) {

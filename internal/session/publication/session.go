@@ -107,10 +107,7 @@ func (s *Session) WriteFrame(now time.Duration, frame protocol.Frame) (protocol.
 	frame.FrameID = protocol.FrameID{Epoch: s.newest.Epoch, Sequence: s.newest.Sequence + 1}
 	frame.Timestamp = frame.Timestamp.Truncate(time.Microsecond) + s.config.Grant.TimestampBase.Duration()
 	frame.CaptureTime = min(frame.CaptureTime, now)
-	frame.PresentationOffset, frame.Reference = frame.PresentationOffset.Truncate(time.Microsecond), 0
-	if frame.Kind.HasReference() {
-		frame.Reference = s.cursor.BaseSequence
-	}
+	frame.PresentationOffset, frame.Reference = frame.PresentationOffset.Truncate(time.Microsecond), s.cursor.GetReference(frame.Kind)
 	if err := s.validateFrame(&frame); err != nil {
 		return protocol.FrameHeader{}, err
 	}

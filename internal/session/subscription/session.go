@@ -41,6 +41,8 @@ type Config struct {
 	// Timing is ViewerTiming or RelayTiming.
 	Timing        *Timing
 	BaseLayerOnly bool
+	// ExcludesT2 omits the LayerCount of protocol.Subscribe.
+	ExcludesT2 bool
 	// Audio and Events subscribe to those tracks too.
 	Audio, Events bool
 	// AcceptsReordering is that of protocol.Subscribe.
@@ -195,6 +197,9 @@ func (s *Session) HandleOpen(now time.Duration, id transport.ConnectionID) {
 		Match: s.match, Token: s.token, Route: s.route, BaseLayerOnly: s.config.BaseLayerOnly,
 		AcceptsReordering: s.config.AcceptsReordering, FeedLimit: s.feedLimit, Undelayed: s.config.Undelayed,
 		Tracks: protocol.ListTracks(s.config.Audio, s.config.Events), ClientTime: protocol.ToMicroseconds(now),
+	}
+	if !s.config.ExcludesT2 {
+		subscribe.LayerCount = protocol.MaxLayerCount
 	}
 	switch {
 	case s.current == nil:

@@ -48,10 +48,10 @@ type session struct {
 	outputTruncated bool
 	// isSubjectRevoked makes the next run close the session. See revocation.go.
 	isSubjectRevoked bool
-	// takesAudio and acceptsReordering are what Subscribe has declared.
-	takesAudio, acceptsReordering bool
-	class                         deliveryClass
-	viewing                       viewingMeter
+	// These are what Subscribe has declared.
+	takesAudio, takesT2, acceptsReordering bool
+	class                                  deliveryClass
+	viewing                                viewingMeter
 
 	lastOutputTime time.Duration
 	nextStatusTime time.Duration
@@ -112,10 +112,11 @@ func (s *session) subscribe(now time.Duration, config *ListenerConfig, request *
 	stream.subscriberCount.Add(1)
 	s.stream, s.id = stream, s.engine.lastSessionID.Add(1)
 	s.takesAudio, s.acceptsReordering = slices.Contains(request.Tracks, protocol.TrackAudio), request.AcceptsReordering
+	s.takesT2 = request.LayerCount >= protocol.MaxLayerCount
 	s.updateReservation(0)
 	s.lastFrameAge, s.subscriber = protocol.MaxFrameAge, new(scheduler.Subscriber)
 	s.subscriber.Init(now, scheduler.Options{
-		Cursor: request.Cursor, Relay: s.kind == Relays, BaseLayerOnly: request.BaseLayerOnly, Drops: &s.drops,
+		Cursor: request.Cursor, Relay: s.kind == Relays, BaseLayerOnly: request.BaseLayerOnly, ExcludesT2: !s.takesT2, Drops: &s.drops,
 		Audio: s.takesAudio, Events: slices.Contains(request.Tracks, protocol.TrackEvents), HandshakeRoundTrip: roundTrip,
 	})
 	s.subscriber.SetPreviousRate(request.LinkKbps)

@@ -121,6 +121,9 @@ func (s *session) writeConfig(config protocol.StreamConfig) error {
 	if !s.takesAudio {
 		config.Audio = protocol.AudioConfig{}
 	}
+	if !s.takesT2 {
+		config.LayerCount = 0
+	}
 	s.writeMessage(new(config))
 	return nil
 }

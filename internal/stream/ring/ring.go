@@ -51,7 +51,7 @@ type Snapshot struct {
 	ByteRate float64
 	// FrameInterval is the recent mean time between two frames' timestamps, or 0 before the second frame.
 	FrameInterval time.Duration
-	// MeanT1Bytes is the recent mean of MessageBytes in T1 frames.
+	// MeanT1Bytes is the recent mean of MessageBytes in T1 and T2 frames.
 	MeanT1Bytes float64
 	// KeyframeInterval is the configured period of keyframes. Without one it is the
 	// longest recent GOP, or 0 before the second keyframe.

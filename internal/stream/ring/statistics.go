@@ -61,7 +61,7 @@ func (s *statistics) updateSnapshot(next *Snapshot, frame *Frame) {
 	if frame.Kind == protocol.Keyframe || next.EndIndex() == 0 {
 		next.GOPStart = frame.CaptureTime
 	}
-	if frame.Kind == protocol.T1 {
+	if !frame.Kind.IsBase() {
 		s.t1Bytes, s.t1Count = s.t1Bytes+float64(frame.MessageBytes), s.t1Count+1
 		next.MeanT1Bytes = s.t1Bytes / s.t1Count
 	}

@@ -5,8 +5,8 @@ type DropReason uint8
 
 // Drop reasons.
 const (
-	DropLayerLimit       DropReason = iota // T1 frame of a subscriber that chose the base layer
-	DropCongestion                         // T1 frame shed so that base frames arrive in time
+	DropLayerLimit       DropReason = iota // frame of a layer that the subscriber does not take
+	DropCongestion                         // T1 or T2 frame shed so that base frames arrive in time
 	DropDeadline                           // could not arrive within protocol.MaxFrameAge
 	DropKeyframeSkip                       // passed over to reach a newer keyframe
 	DropMissingReference                   // its reference was dropped, or is a hole in the ring

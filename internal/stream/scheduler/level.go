@@ -10,7 +10,7 @@ import (
 // levelWindow spans two usual GOPs, so that the level does not change within one.
 const levelWindow = 4 * time.Second
 
-// frameCounts counts frames by protocol.FrameKind.
+// frameCounts counts frames by protocol.FrameKind, with T2 frames as T1.
 type frameCounts [protocol.T1 + 1]uint32
 
 // deliveryHistory describes what a subscriber was sent. It affects no decision
@@ -26,7 +26,7 @@ type deliveryHistory struct {
 }
 
 func (h *deliveryHistory) recordShed(now time.Duration, frame *ring.Frame) {
-	h.shed[frame.Kind]++
+	h.shed[min(frame.Kind, protocol.T1)]++
 	h.shedTime, h.bitrateKbps = now, frame.Config.GetTotalBitrateKbps()
 	if frame.Kind == protocol.Keyframe {
 		h.keyframeBytes = frame.MessageBytes

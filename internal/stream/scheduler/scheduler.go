@@ -25,8 +25,8 @@ type Options struct {
 	// Relay selects the policy for a child relay: it is backfilled from the oldest
 	// frame, and is sent frames whether or not it holds their references.
 	Relay bool
-	// BaseLayerOnly excludes T1 frames.
-	BaseLayerOnly bool
+	// BaseLayerOnly excludes T1 and T2 frames, and ExcludesT2 only the latter.
+	BaseLayerOnly, ExcludesT2 bool
 	// Audio and Events add those tracks.
 	Audio, Events bool
 	// WriteInterval is how long the driver may hold frames to save packets, at most
@@ -68,6 +68,9 @@ type Subscriber struct {
 	configEpoch uint32
 	relay       bool
 	baseOnly    bool
+	excludesT2  bool
+	// mayLackPicture is true if the subscriber may have discarded the picture at cursor, which a T2 frame would reference.
+	mayLackPicture bool
 	// started is true once a frame was completed since Init or Resume.
 	started bool
 	// referenceLost is true from a dropped base frame until the next whole frame.
@@ -102,7 +105,7 @@ type Subscriber struct {
 // Init starts a connection. Send InitialAckInterval in its Accept message.
 func (s *Subscriber) Init(now time.Duration, options Options) {
 	*s = Subscriber{
-		relay: options.Relay, baseOnly: options.BaseLayerOnly, drops: options.Drops, writeInterval: options.WriteInterval,
+		relay: options.Relay, baseOnly: options.BaseLayerOnly, excludesT2: options.ExcludesT2, drops: options.Drops, writeInterval: options.WriteInterval,
 		delivery:  protocol.Delivery{Level: protocol.LevelFull, AckIntervalMillis: int(InitialAckInterval.Milliseconds())},
 		history:   deliveryHistory{windowStart: now, shedTime: distantPast},
 		transport: transportEstimate{overflowTime: distantPast, restartTime: distantPast},
@@ -135,6 +138,7 @@ func (s *Subscriber) Resume(now time.Duration, cursor protocol.Cursor) {
 		// the subscriber may have discarded them, so it continues at a keyframe.
 		s.cursor.BaseSequence = 0
 	}
+	s.mayLackPicture = s.cursor.FrameID != cursor.FrameID
 	s.index, s.chunkIndex, s.startTime, s.wakeTime = 0, 0, now, Never
 	s.started, s.referenceLost, s.sheddingGOP, s.keyframeLost = false, false, false, false
 }
@@ -183,7 +187,8 @@ func (s *Subscriber) Next(now time.Duration, snapshot *ring.Snapshot) (send Send
 	if s.chunkIndex++; send.Complete {
 		s.index, s.chunkIndex = s.index+1, 0
 		s.started, s.referenceLost, s.sheddingGOP, s.keyframeLost = true, false, false, false
-		s.history.sent[frame.Kind]++
+		s.mayLackPicture = false
+		s.history.sent[min(frame.Kind, protocol.T1)]++
 	}
 	return send, true
 }

@@ -68,9 +68,10 @@ func (s *Subscriber) selectFrame(now time.Duration, snapshot *ring.Snapshot) *ri
 
 func (s *Subscriber) findDropReason(now time.Duration, snapshot *ring.Snapshot, frame *ring.Frame) (reason DropReason, drop bool) {
 	switch {
-	case frame.Kind == protocol.T1 && s.baseOnly:
+	case !frame.Kind.IsBase() && s.baseOnly, frame.Kind == protocol.T2 && s.excludesT2:
 		return DropLayerLimit, true
-	case (!s.relay || s.sheddingGOP) && !s.cursor.CanDecode(&frame.FrameHeader):
+	case (!s.relay || s.sheddingGOP) && !s.cursor.CanDecode(&frame.FrameHeader),
+		!s.relay && frame.Kind == protocol.T2 && s.mayLackPicture:
 		return DropMissingReference, true
 	case now+s.getBackfillTime(now, frame) >= s.getExpiryTime(frame):
 		return DropDeadline, true
@@ -82,7 +83,7 @@ func (s *Subscriber) findDropReason(now time.Duration, snapshot *ring.Snapshot, 
 	case s.index < snapshot.KeyframeIndex && s.shouldSkipToKeyframe(now, snapshot, frame):
 		return DropKeyframeSkip, true
 	}
-	return DropCongestion, frame.Kind == protocol.T1 && s.shouldShedT1(now, snapshot, frame)
+	return DropCongestion, !frame.Kind.IsBase() && s.shouldShedT1(now, snapshot, frame)
 }
 
 // shouldSkipToKeyframe decides between frame and the ring's newest keyframe. It stays in the
@@ -117,6 +118,9 @@ func (s *Subscriber) isKeyframeDue(now time.Duration, snapshot *ring.Snapshot) b
 
 func (s *Subscriber) shouldShedT1(now time.Duration, snapshot *ring.Snapshot, frame *ring.Frame) bool {
 	cost := time.Duration(float64(t1Cost) * float64(frame.MessageBytes) / snapshot.MeanT1Bytes * s.streamRate / s.link.rate)
+	if frame.Kind == protocol.T2 {
+		cost *= 2 // T1 frames go first, because they halve the gaps evenly
+	}
 	return s.chunkIndex == 0 && s.getLag(now, frame) > max(t1Budget-cost, minT1Lag) || !s.arrivesInTime(now, frame)
 }
 

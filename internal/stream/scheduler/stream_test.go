@@ -23,8 +23,9 @@ const (
 )
 
 var (
-	defaultAudioKbps = flag.Int("audio-kbps", 0, "add an audio track to every simulated stream")
-	defaultBFrames   = flag.Bool("b-frames", false, "give every simulated stream the frame pattern of x264")
+	defaultAudioKbps  = flag.Int("audio-kbps", 0, "add an audio track to every simulated stream")
+	defaultThirdLayer = flag.Bool("third-layer", false, "give every simulated stream three temporal layers")
+	defaultBFrames    = flag.Bool("b-frames", false, "give every simulated stream the frame pattern of x264")
 )
 
 // interval is the times in [start, end).
@@ -58,7 +59,8 @@ type streamOptions struct {
 	// audioKbps, if not 0, adds an audio track. recordStream then adds it to bitrateKbps.
 	audioKbps int
 	// hasBFrames replaces L1T2 with the pattern of framepattern.GetReorderedFrame.
-	hasBFrames bool
+	hasBFrames    bool
+	hasThirdLayer bool
 }
 
 // recordedStream is every state of a ring during one match. Simulated viewers share it.
@@ -80,6 +82,7 @@ func recordStream(options streamOptions) *recordedStream {
 	config.KeyframeInterval = cmp.Or(options.keyframeInterval, config.KeyframeInterval)
 	config.KeyframeSizeRatio = cmp.Or(options.keyframeRatio, config.KeyframeSizeRatio)
 	config.FrameSizeCV = cmp.Or(options.sizeVariation, config.FrameSizeCV)
+	config.HasThirdLayer = options.hasThirdLayer || *defaultThirdLayer
 	encoder, err := synthetic.NewEncoder(config)
 	if err != nil {
 		panic(err)
@@ -98,9 +101,7 @@ func recordStream(options streamOptions) *recordedStream {
 			FrameID: protocol.FrameID{Epoch: 1, Sequence: cursor.GetNewest().Sequence + 1}, Kind: kind,
 			Timestamp: captureTime, CaptureTime: captureTime,
 		}}
-		if kind.HasReference() {
-			frame.Reference = cursor.BaseSequence
-		}
+		frame.Reference = cursor.GetReference(kind)
 		if cursor.Advance(&frame.FrameHeader); deferPast(captureTime, options.holes) == captureTime {
 			appendTime := deferPast(captureTime, options.stalls) + upstreamDelay
 			buffer.Append(appendTime, &frame)

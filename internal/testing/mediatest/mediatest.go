@@ -13,10 +13,15 @@ import (
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
-// TwoLayerVP8 holds the ffmpeg output options for VP8 with two temporal layers.
-const TwoLayerVP8 = "-c:v libvpx -deadline realtime -cpu-used 8 -lag-in-frames 0 -auto-alt-ref 0 " +
-	"-error-resilient default -b:v 500k -g 30 -keyint_min 30 -f ivf -ts-parameters " +
-	"ts_number_layers=2:ts_target_bitrate=300,500:ts_rate_decimator=2,1:ts_periodicity=2:ts_layer_id=0,1:ts_layering_mode=2"
+// TwoLayerVP8 and ThreeLayerVP8 hold the ffmpeg output options for VP8 with temporal layers.
+const (
+	layeredVP8 = "-c:v libvpx -deadline realtime -cpu-used 8 -lag-in-frames 0 -auto-alt-ref 0 " +
+		"-error-resilient default -b:v 500k -g 30 -keyint_min 30 -f ivf -ts-parameters "
+	TwoLayerVP8 = layeredVP8 +
+		"ts_number_layers=2:ts_target_bitrate=300,500:ts_rate_decimator=2,1:ts_periodicity=2:ts_layer_id=0,1:ts_layering_mode=2"
+	ThreeLayerVP8 = layeredVP8 +
+		"ts_number_layers=3:ts_target_bitrate=200,300,500:ts_rate_decimator=4,2,1:ts_periodicity=4:ts_layer_id=0,2,1,2:ts_layering_mode=3"
+)
 
 // RunFFmpeg returns ffmpeg's standard output. It splits arguments at spaces, and
 // fails the test if ffmpeg logs an error.

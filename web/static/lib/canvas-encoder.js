@@ -4,7 +4,7 @@ import { PROBE_COLOR, canReadImageData, measureMatrix } from './color-matrix.js'
 import { readCodecString } from './h264.js';
 import { BT601_COLOR_SPACE, LUMA_WEIGHTS, convertToI420 } from './i420.js';
 import { MIN_KEYFRAME_SPACING } from './keyframe-limiter.js';
-import { FrameKind, MILLISECOND, SECOND, TuvaloError } from './protocol.js';
+import { FrameKind, MAX_LAYER_COUNT, MILLISECOND, SECOND, TuvaloError } from './protocol.js';
 import { requireWebCodecs } from './support.js';
 
 /**
@@ -17,6 +17,7 @@ import { requireWebCodecs } from './support.js';
  * @property {number} bitrateKbps
  * @property {number} frameRate
  * @property {number} keyframeIntervalMs
+ * @property {number} temporalLayers
  *
  * @typedef {object} EncoderHandler
  * @property {(frame: Pick<Frame, 'kind' | 'timestamp' | 'capture_time' | 'payload'>) => void} handleFrame
@@ -28,6 +29,7 @@ const DEFAULT_CODECS = ['avc1.42e01f', 'avc1.42e02a', 'vp8'];
 /** The inclusive range of each numeric setting, within the limits of protocol/README.md. */
 const SETTING_RANGES = {
   width: [2, 16384], height: [2, 16384], bitrateKbps: [1, 50_000], frameRate: [1, 240], keyframeIntervalMs: [500, 3_600_000],
+  temporalLayers: [2, MAX_LAYER_COUNT],
 };
 /** A longer queue only adds delay, so pictures are skipped before they are encoded. */
 const MAX_QUEUE_SIZE = 2;
@@ -44,18 +46,19 @@ async function listEncoderConfigs(settings) {
     }
   }
   const { width, height } = settings;
+  const scalabilityMode = `L1T${settings.temporalLayers}`;
   const codecs = settings.codec ? [settings.codec] : DEFAULT_CODECS;
   const configs = [];
   for (const codec of codecs) {
     /** @type {VideoEncoderConfig} */
     const config = {
       codec, width, height, bitrate: settings.bitrateKbps * 1000, framerate: settings.frameRate,
-      latencyMode: 'realtime', scalabilityMode: 'L1T2', avc: codec.startsWith('avc') ? { format: 'annexb' } : undefined,
+      latencyMode: 'realtime', scalabilityMode, avc: codec.startsWith('avc') ? { format: 'annexb' } : undefined,
     };
     if ((await VideoEncoder.isConfigSupported(config)).supported) configs.push(config);
   }
   if (configs.length > 0) return configs;
-  throw new TuvaloError('unsupported_codec', `this browser cannot encode ${codecs.join(' or ')} with L1T2 at ${width}x${height}`);
+  throw new TuvaloError('unsupported_codec', `this browser cannot encode ${codecs.join(' or ')} with ${scalabilityMode} at ${width}x${height}`);
 }
 
 /**
@@ -83,7 +86,7 @@ export function copyPayload(chunk) {
   return payload;
 }
 
-/** Encodes a canvas into two temporal layers, at no more than the configured frame rate. */
+/** Encodes a canvas into two or three temporal layers, at no more than the configured frame rate. */
 export class CanvasEncoder {
   /** The local time of timestamp 0. Undefined until the first capture. @type {number | undefined} */
   startedAt;
@@ -256,7 +259,7 @@ export class CanvasEncoder {
     if (this.#needsColorCheck) void this.#checkReplacementColors();
     if (chunk.type !== 'key' && chunk.timestamp === this.#extraKeyframeTimestamp) this.#extraKeyframeTimestamp = -Infinity;
     // A frame without a layer ID may be a reference, so it is T0.
-    const deltaKind = metadata?.svc?.temporalLayerId === 1 ? FrameKind.T1 : FrameKind.T0;
+    const deltaKind = [FrameKind.T0, FrameKind.T1, FrameKind.T2][metadata?.svc?.temporalLayerId ?? 0] ?? FrameKind.T0;
     this.#handler.handleFrame({
       kind: chunk.type === 'key' ? FrameKind.KEYFRAME : deltaKind,
       timestamp: chunk.timestamp, capture_time: (this.startedAt ?? 0) + chunk.timestamp, payload: copyPayload(chunk),

@@ -41,6 +41,8 @@ export class FrameDecoder {
   #pictures = new ReorderBuffer();
   /** The GOP's base frames. After a flush, a VideoDecoder must start at a keyframe again. @type {EncodedVideoChunk[]} */
   #references = [];
+  /** The frames that a T2 frame needs besides those. @type {EncodedVideoChunk[]} */
+  #upperReferences = [];
   #isFlushed = false;
   #flushesWhenIdle;
   #idleTimer = 0;
@@ -97,10 +99,12 @@ export class FrameDecoder {
       const data = isKeyframe && config.codec.startsWith('avc') && !config.reorder_depth ? declareNoReordering(payload) : payload;
       const chunk = new EncodedVideoChunk({ type: isKeyframe ? 'key' : 'delta', timestamp, data });
       if (isKeyframe) this.#references = [];
-      if (this.#isFlushed) for (const reference of this.#references) decoder.decode(reference);
+      if (header.kind !== FrameKind.T2) this.#upperReferences = [];
+      if (this.#isFlushed) for (const reference of [...this.#references, ...this.#upperReferences]) decoder.decode(reference);
       this.#isFlushed = false;
       decoder.decode(chunk);
-      if (header.kind !== FrameKind.T1 && this.#references.length < MAX_REFERENCE_COUNT) this.#references.push(chunk);
+      const references = header.kind > FrameKind.T0 ? this.#upperReferences : this.#references;
+      if (references.length < MAX_REFERENCE_COUNT) references.push(chunk);
       this.#headers.push({ ...header, timestamp, display: config.display });
       this.#pictures.observeFrame(header.timestamp, timestamp, config.reorder_depth ?? 0);
       this.#restartIdleTimer();
@@ -128,7 +132,8 @@ export class FrameDecoder {
 
   #restartIdleTimer() {
     clearTimeout(this.#idleTimer);
-    if (!this.#flushesWhenIdle || this.#isFlushed || this.#headers.length + this.#pictures.size === 0 || this.#references.length === MAX_REFERENCE_COUNT) return;
+    const hasAllReferences = Math.max(this.#references.length, this.#upperReferences.length) < MAX_REFERENCE_COUNT;
+    if (!this.#flushesWhenIdle || this.#isFlushed || this.#headers.length + this.#pictures.size === 0 || !hasAllReferences) return;
     this.#idleTimer = setTimeout(() => {
       this.#isFlushed = this.#decoder.isRunning && this.#decoder.queueSize === 0; // with a queue, the decoder is slow rather than idle
       if (this.#isFlushed) this.flush();

@@ -1,7 +1,7 @@
 // Restores frames from the MP4 fragments that relays serve. protocol/README.md gives their layout.
 
 import { OPUS_SAMPLE_RATE } from './opus.js';
-import { FrameKind, SECOND, TuvaloError } from './protocol.js';
+import { FrameKind, MAX_LAYER_COUNT, SECOND, TuvaloError } from './protocol.js';
 import { parseEvent } from './timed-event.js';
 
 /** @import {Bytes, Frame, StreamConfig} from './protocol.js' */
@@ -11,6 +11,7 @@ const BOX_HEADER_SIZE = 8;
 const RUN_FLAGS = 0xf01;
 const SAMPLE_ENTRY_SIZE = 16;
 const NON_SYNC_FLAG = 1 << 16;
+const REFERENCED_FLAG = 1 << 22;
 const DISPOSABLE_FLAG = 2 << 22;
 const VIDEO_TRACK_ID = 1;
 const AUDIO_TRACK_ID = 2;
@@ -53,6 +54,13 @@ function readSamples(fragment, trackID) {
   return samples;
 }
 
+/** @param {number} flags of a picture @param {number} [layerCount] */
+function restoreKind(flags, layerCount) {
+  if (!(flags & NON_SYNC_FLAG)) return FrameKind.KEYFRAME;
+  if (flags & DISPOSABLE_FLAG) return layerCount === MAX_LAYER_COUNT ? FrameKind.T2 : FrameKind.T1;
+  return flags & REFERENCED_FLAG ? FrameKind.T1 : FrameKind.T0;
+}
+
 /** Returns a sample in the framing of the live protocol. @param {Bytes} sample @param {string} codec */
 function restorePayload(sample, codec) {
   const prefix = codec.startsWith('av01') ? AV1_TEMPORAL_DELIMITER : [];
@@ -73,15 +81,14 @@ function restorePayload(sample, codec) {
  * @param {ArrayBuffer} buffer @param {StreamConfig} config
  * @returns {{video: Frame[], audio: Frame[], events: import('./timed-event.js').TimedEvent[]}}
  */
-export function parseFragment(buffer, { epoch, codec, audio: track }) {
+export function parseFragment(buffer, { epoch, codec, audio: track, layer_count: layerCount }) {
   try {
     const fragment = findBox(new DataView(buffer), 'moof');
     const firstSequence = findBox(fragment, 'mfhd').getUint32(4);
     const header = { epoch, reference: 0, capture_time: 0 };
     const video = readSamples(fragment, VIDEO_TRACK_ID).map(({ time, flags, offset, data }, index) => {
-      const deltaKind = flags & DISPOSABLE_FLAG ? FrameKind.T1 : FrameKind.T0;
       return {
-        ...header, sequence: firstSequence + index, kind: flags & NON_SYNC_FLAG ? deltaKind : FrameKind.KEYFRAME,
+        ...header, sequence: firstSequence + index, kind: restoreKind(flags, layerCount),
         timestamp: time, ...offset && { presentation_offset: offset }, payload: restorePayload(data, codec),
       };
     });

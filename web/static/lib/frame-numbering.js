@@ -1,5 +1,6 @@
 import {
-  EMPTY_CURSOR, FrameKind, MAX_AUDIO_FRAME_SIZE, MAX_FRAME_SIZE, MAX_TRACK_SKEW, TuvaloError, canFollowCursor, getCursorAfter, hasReference,
+  EMPTY_CURSOR, FrameKind, MAX_AUDIO_FRAME_SIZE, MAX_FRAME_SIZE, MAX_LAYER_COUNT, MAX_TRACK_SKEW, TuvaloError,
+  canFollowCursor, getCursorAfter, getReference,
 } from './protocol.js';
 import { LatestEvents, encodeEvent } from './timed-event.js';
 
@@ -18,6 +19,7 @@ function validateFrame(frame, cursor, config, grant) {
   if (payload.length === 0 || payload.length > maxSize) throw createError(`has ${payload.length} bytes; expected 1 to ${maxSize}`);
   if (sequence === 1 && kind !== FrameKind.KEYFRAME) throw createError('has no reference; the first frame must be a keyframe');
   if (kind === FrameKind.AUDIO && !config.audio) throw createError('is audio, but the config has no audio track');
+  if (kind === FrameKind.T2 && config.layer_count !== MAX_LAYER_COUNT) throw createError(`is T2, but the config's layer_count is not ${MAX_LAYER_COUNT}`);
   if (timestamp < grant.timestamp_base_us) throw createError('has a negative timestamp');
   if (!canFollowCursor(cursor, frame)) throw createError(`has timestamp ${timestamp}, which does not increase`);
   if (timestamp < highest - MAX_TRACK_SKEW) {
@@ -50,7 +52,7 @@ export class FrameNumbering {
   numberFrame(now, input) {
     const frame = {
       ...input, epoch: this.newest.epoch, sequence: this.newest.sequence + 1,
-      reference: hasReference(input.kind) ? this.#cursor.base_sequence : 0,
+      reference: getReference(this.#cursor, input.kind),
       timestamp: input.timestamp + this.#grant.timestamp_base_us,
     };
     validateFrame(frame, this.#cursor, this.#config, this.#grant);

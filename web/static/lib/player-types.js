@@ -6,7 +6,7 @@
  * @typedef {'idle' | 'connecting' | 'playing' | 'waiting' | 'not_found' | 'scheduled' | 'delayed' | 'interrupted' |
  *   'reconnecting' | 'unreachable' | 'full' | 'too_slow' | 'paused' | 'ended' | 'error'} PlayerState
  * @typedef {{match: string, coordinators: string[], site: string, replay: boolean,
- *   baseLayerOnly: boolean, waits: boolean}} SourceOptions
+ *   maxLayer: number, waits: boolean}} SourceOptions
  * @typedef {{paused: boolean, linkKbps: number, playbackRate: number, audioLeadTime?: number}} Controls
  *   `audioLeadTime` is how long before its time sound must be decoded. It is absent while no sound can be heard.
  * @typedef {'none' | 'muted' | 'blocked' | 'on' | 'unavailable'} AudioState
@@ -53,7 +53,7 @@
  * @property {VideoFrame} picture Valid during the event; `clone()` keeps it.
  * @property {number} epoch
  * @property {number} sequence
- * @property {number} layer 0 for a base frame, 1 for T1.
+ * @property {number} layer 0 for a base frame, 1 for T1, 2 for T2.
  * @property {number | undefined} delayMs Live only: an upper bound of the time since capture.
  *
  * @typedef {{statechange: {state: PlayerState}, statistics: PlayerStatistics, frame: PresentedFrame, seek: {seconds: number},

@@ -7,6 +7,7 @@ export const SECOND = 1000 * MILLISECOND;
 export const MAX_FRAME_AGE = 2 * SECOND;
 export const HEARTBEAT_INTERVAL = 100 * MILLISECOND;
 export const MAX_FRAME_SIZE = 2 << 20;
+export const MAX_LAYER_COUNT = 3;
 export const MAX_MESSAGE_SIZE = 16380;
 export const MAX_AUDIO_FRAME_SIZE = 8192;
 /** The most by which a frame's timestamp may be below that of an earlier frame of the other track. */
@@ -17,7 +18,7 @@ const MAX_SENT_MESSAGE_SIZE = MAX_MESSAGE_SIZE - 4;
 const PRESENTATION_OFFSET_FLAG = 0x80;
 const MAX_TIME = 2 ** 51;
 
-export const FrameKind = Object.freeze({ KEYFRAME: 0, T0: 1, T1: 2, AUDIO: 4, EVENT: 5 });
+export const FrameKind = Object.freeze({ KEYFRAME: 0, T0: 1, T1: 2, T2: 3, AUDIO: 4, EVENT: 5 });
 export const SourceState = Object.freeze({ HEALTHY: 0, CONNECTING: 1, STARVED: 2, DRAINING: 3 });
 
 /**
@@ -33,7 +34,7 @@ export const SourceState = Object.freeze({ HEALTHY: 0, CONNECTING: 1, STARVED: 2
  *   event?: FrameID}} Cursor
  * @typedef {{epoch: number, codec: string, width: number, height: number,
  *   bitrate_kbps?: number, keyframe_interval_ms?: number, color_space?: ColorSpace, display?: Display,
- *   reorder_depth?: number, audio?: AudioConfig}} StreamConfig
+ *   layer_count?: number, reorder_depth?: number, audio?: AudioConfig}} StreamConfig
  * @typedef {{codec: string, sample_rate: number, channel_count: number, description?: string,
  *   bitrate_kbps?: number}} AudioConfig `description` is base64.
  * @typedef {{pixel_aspect?: [number, number], rotation?: number, mirrored?: boolean}} Display
@@ -119,7 +120,7 @@ export function isVideo(kind) {
 
 /** Whether a frame of `kind` depends on an earlier one. @param {number} kind */
 export function hasReference(kind) {
-  return kind === FrameKind.T0 || kind === FrameKind.T1;
+  return isVideo(kind) && kind !== FrameKind.KEYFRAME;
 }
 
 /** @param {Message} message @returns {Bytes} */
@@ -190,7 +191,7 @@ function validateChunk({ data, ...header }) {
   const hasValidSize = frameSize <= MAX_FRAME_SIZE && offset + data.length <= frameSize;
   const fitsKind = !isVideo(kind)
     ? data.length === frameSize && frameSize <= MAX_AUDIO_FRAME_SIZE && header.presentation_offset === undefined
-    : kind <= FrameKind.T1 && header.presentation_offset !== 0;
+    : kind <= FrameKind.T2 && header.presentation_offset !== 0;
   if (!hasValidIdentity || !hasValidReference || !hasValidSize || !fitsKind) {
     throw new TuvaloError('bad_frame', `chunk of ${data.length} bytes has the invalid header ${JSON.stringify(header)}`);
   }
@@ -245,6 +246,12 @@ export function getCursorEpoch(cursor) {
   return Math.max(cursor.epoch, cursor.audio?.epoch ?? 0, cursor.event?.epoch ?? 0);
 }
 
+/** Returns the reference of a frame of `kind` that follows `cursor` without a gap. @param {Cursor} cursor @param {number} kind */
+export function getReference(cursor, kind) {
+  if (!hasReference(kind)) return 0;
+  return kind === FrameKind.T2 ? cursor.sequence : cursor.base_sequence;
+}
+
 /**
  * Whether `header` is later than `cursor` in its track, and a decoder there holds its reference.
  * @param {Cursor} cursor @param {FrameHeader} header
@@ -253,7 +260,8 @@ export function canFollowCursor(cursor, header) {
   if (header.kind === FrameKind.EVENT) return header.epoch >= getCursorEpoch(cursor) && compareFrameIDs(header, cursor.event ?? EMPTY_CURSOR) > 0;
   const position = header.kind === FrameKind.AUDIO ? cursor.audio : cursor;
   const isLater = !position?.epoch || (compareFrameIDs(header, position) > 0 && header.timestamp > position.timestamp_us);
-  const isDecodable = !hasReference(header.kind) || (header.epoch === cursor.epoch && header.reference === cursor.base_sequence);
+  const isDecodable = !hasReference(header.kind) ||
+    (header.epoch === cursor.epoch && cursor.base_sequence !== 0 && header.reference === getReference(cursor, header.kind));
   return isLater && isDecodable && header.epoch >= getCursorEpoch(cursor);
 }
 
@@ -262,5 +270,6 @@ export function getCursorAfter({ epoch, sequence, kind, reference, timestamp }, 
   const position = { epoch, sequence, timestamp_us: timestamp };
   if (kind === FrameKind.EVENT) return { ...previous, event: { epoch, sequence } };
   if (kind === FrameKind.AUDIO) return { ...previous, audio: position };
+  if (kind === FrameKind.T2) return { ...previous, ...position };
   return { ...previous, ...position, base_sequence: kind === FrameKind.T1 ? reference : sequence };
 }

@@ -5,7 +5,7 @@ import { Failover } from './failover.js';
 import { MatchIdentity } from './match-identity.js';
 import { PlaybackMonitor } from './playback-monitor.js';
 import {
-  EMPTY_CURSOR, FrameKind, MILLISECOND, SourceState, TYPE_NUMBERS, TuvaloError,
+  EMPTY_CURSOR, FrameKind, MAX_LAYER_COUNT, MILLISECOND, SourceState, TYPE_NUMBERS, TuvaloError,
   canFollowCursor, getCursorAfter, getCursorEpoch, isLastChunk, isVideo, parseMessage,
 } from './protocol.js';
 import { OUTAGE_GAP } from './relay-connection.js';
@@ -62,12 +62,13 @@ export class Subscription {
   #finished = false;
 
   /** @param {Transport} transport @param {SubscriptionHandler} handler */
-  constructor(transport, handler, { baseLayerOnly = false, waits = false, audio = false, events = false, acceptsReordering = false } = {}) {
+  constructor(transport, handler, { maxLayer = MAX_LAYER_COUNT - 1, waits = false, audio = false, events = false, acceptsReordering = false } = {}) {
     this.#transport = transport;
     this.#handler = handler;
     const tracks = ['video', ...audio ? ['audio'] : [], ...events ? ['events'] : []];
     this.#capabilities = {
-      base_layer_only: baseLayerOnly, ...(tracks.length > 1 && { tracks }), ...(acceptsReordering && { accepts_reordering: true }),
+      base_layer_only: maxLayer === 0, ...(maxLayer !== 1 && { layer_count: MAX_LAYER_COUNT }),
+      ...(tracks.length > 1 && { tracks }), ...(acceptsReordering && { accepts_reordering: true }),
     };
     this.#waits = waits;
     this.#identity = new MatchIdentity(waits);

@@ -15,7 +15,7 @@ const EXCLUSION_DURATION_MS = 60_000;
 
 /** @type {Record<string, string>} */
 const LEVEL_LABELS = {
-  full: 'Both layers',
+  full: 'All layers',
   some_t1: 'Partial upper',
   base_layer: 'Base layer',
   gop_start: 'Partial base',

@@ -170,7 +170,7 @@ func (s *efficiencySample) countFrames(match *timeline, warmup time.Duration) {
 			continue
 		}
 		s.presented.AllFrames++
-		if frames[index].Kind != protocol.T1 {
+		if frames[index].Kind.IsBase() {
 			s.presented.BaseFrames++
 		}
 	}

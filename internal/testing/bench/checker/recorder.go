@@ -17,7 +17,7 @@ const (
 	// connectTimeout is the session length from which a viewer that saw neither a
 	// connection nor an error counts as refused, and not as having left early.
 	connectTimeout = 5 * time.Second
-	// referenceHistory base frames are remembered. A frame that references an older
+	// referenceHistory reference frames are remembered. A frame that references an older
 	// one is out of order by more than a second, and counts as undecodable too.
 	referenceHistory = 16
 	// admissionPeriod is the time after its first admission in which shedding a viewer revokes it.
@@ -176,7 +176,7 @@ func (r *Recorder) RecordFrame(receipt *Receipt) {
 func (r *Recorder) checkStructure(receipt *Receipt) {
 	reference := protocol.FrameID{Epoch: receipt.Epoch, Sequence: receipt.Reference}
 	if receipt.Reference != 0 && !slices.Contains(r.references[:], reference) {
-		r.addViolation(Undecodable, receipt, fmt.Sprintf("references frame %d; the last base frame received is %v", receipt.Reference, r.references[0]))
+		r.addViolation(Undecodable, receipt, fmt.Sprintf("references frame %d; the last reference received is %v", receipt.Reference, r.references[0]))
 	}
 	previous := &r.previous
 	if receipt.Kind == protocol.Audio {
@@ -189,7 +189,8 @@ func (r *Recorder) checkStructure(receipt *Receipt) {
 		r.addViolation(DuplicateEncode, receipt, fmt.Sprintf("follows epoch %d", r.highestEpoch))
 	}
 	*previous, r.highestEpoch = receipt.Frame, max(r.highestEpoch, receipt.Epoch)
-	if receipt.Kind == protocol.Keyframe || receipt.Kind == protocol.T0 {
+	if receipt.Kind == protocol.Keyframe || receipt.Kind == protocol.T0 ||
+		receipt.Kind == protocol.T1 && r.viewer.Match.Group.TemporalLayers == protocol.MaxLayerCount {
 		copy(r.references[1:], r.references[:])
 		r.references[0] = receipt.FrameID
 	}

@@ -101,6 +101,7 @@ func (e *matchEncoder) publishMatch(ctx context.Context) (err error) {
 	e.source, err = synthetic.NewEncoder(synthetic.Config{
 		Match: e.match.ID, Seed: uint64(e.Seed), BitrateKbps: group.BitrateKbps, AudioKbps: group.AudioKbps,
 		KeyframeInterval: group.KeyframeInterval, KeyframeSizeRatio: group.KeyframeSizeRatio, FrameSizeCV: group.FrameSizeCV,
+		HasThirdLayer: group.TemporalLayers == protocol.MaxLayerCount,
 	})
 	if err != nil {
 		return err

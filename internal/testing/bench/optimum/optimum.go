@@ -10,7 +10,7 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// Frame is one frame of an L1T2 stream.
+// Frame is one frame of an L1T2 or L1T3 stream.
 type Frame struct {
 	Kind       protocol.FrameKind
 	CapturedAt time.Duration
@@ -41,14 +41,18 @@ type schedule struct {
 	busyUntil  time.Duration
 }
 
-// maximizeCount is exact dynamic programming. It keeps two Pareto fronts of
-// schedules: those whose viewer holds the latest base frame, and the rest.
+// maximizeCount is exact dynamic programming. It keeps Pareto fronts of the schedules whose viewer holds
+// the latest base frame, of the rest, and of those that have sent the previous frame.
 func maximizeCount(profile *link.Profile, frames []Frame) int {
 	var decodable, sent, spare []schedule
 	broken := []schedule{{busyUntil: -link.Never}}
 	for _, frame := range frames {
-		if frame.Kind == protocol.T1 {
-			sent = appendSent(sent[:0], decodable, profile, frame)
+		if !frame.Kind.IsBase() {
+			senders := decodable
+			if frame.Kind == protocol.T2 {
+				senders = sent // which is filtered in place
+			}
+			sent = appendSent(sent[:0], senders, profile, frame)
 			decodable, spare = mergeFronts(spare[:0], decodable, sent, frame.CapturedAt), decodable
 			continue
 		}
@@ -57,7 +61,8 @@ func maximizeCount(profile *link.Profile, frames []Frame) int {
 		if frame.Kind == protocol.Keyframe {
 			senders = broken
 		}
-		decodable, sent = appendSent(sent[:0], senders, profile, frame), decodable
+		sent = appendSent(sent[:0], senders, profile, frame)
+		decodable = append(decodable[:0], sent...)
 	}
 	return mergeFronts(nil, broken, decodable, 0)[0].frameCount
 }

@@ -27,7 +27,7 @@ func countSubset(profile link.Profile, frames []Frame, mask int) (counts Counts)
 	bottleneck, hasReference := link.Link{Profile: profile}, false
 	for index, frame := range frames {
 		isSent := mask>>index&1 == 1
-		if isSent && (!hasReference && frame.Kind != protocol.Keyframe ||
+		if isSent && (!hasReference && frame.Kind != protocol.Keyframe || frame.Kind == protocol.T2 && mask>>(index-1)&1 == 0 ||
 			bottleneck.SendDown(frame.CapturedAt, frame.Size) > frame.CapturedAt+2*time.Second) {
 			return Counts{}
 		}
@@ -49,6 +49,11 @@ func TestSolveEqualsExhaustiveSearch(t *testing.T) {
 			{Duration: time.Second, RateKbps: 600 * random.Float64()}, {Duration: time.Second},
 			{Duration: time.Second, RateKbps: 300 * random.Float64()},
 		}}
+		for index := 1; seed%2 == 1 && index < len(frames); index++ {
+			if kind := &frames[index].Kind; *kind != protocol.Keyframe {
+				*kind = []protocol.FrameKind{protocol.T0, protocol.T2, protocol.T1, protocol.T2}[index%4]
+			}
+		}
 		var expected Counts
 		for mask := range 1 << len(frames) {
 			counts := countSubset(profile, frames, mask)

@@ -44,6 +44,7 @@ var namedCases = []Case{
 	{Name: "batch_200", Link: newLink(20_000, 20, 0), CoalesceDelay: 200 * time.Millisecond},
 	{Name: "jitter_300", Link: newLink(8000, 60, 300)},
 	{Name: "rate_1500", Link: newLink(1500, 100, 30)},
+	{Name: "rate_1150", Link: newLink(1150, 100, 30)},
 	{Name: "rate_800", Link: newLink(800, 150, 30)},
 	{Name: "rate_500", Link: newLink(500, 150, 30)},
 	{Name: "slowdown_1200", Link: newSlowdown(1200)},

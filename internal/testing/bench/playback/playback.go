@@ -26,6 +26,7 @@ type Workload struct {
 	// Warmup is the part of Duration that counts only for the first picture and for synchronization.
 	Warmup            time.Duration
 	KeyframeSizeRatio float64
+	HasThirdLayer     bool
 	// HasSound gives the match an audio track, and unmutes the player.
 	HasSound bool
 }

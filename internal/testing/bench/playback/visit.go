@@ -82,7 +82,7 @@ func RunVisitJob(ctx context.Context, path string) error {
 
 func (j *visitJob) publishAndVisit(ctx context.Context, nodes *localcluster.Cluster) (*Trace, error) {
 	config := synthetic.DefaultConfig(matchID)
-	config.Seed, config.KeyframeSizeRatio = j.Seed, j.KeyframeSizeRatio
+	config.Seed, config.KeyframeSizeRatio, config.HasThirdLayer = j.Seed, j.KeyframeSizeRatio, j.HasThirdLayer
 	if j.HasSound {
 		config.AudioKbps = audioKbps
 	}

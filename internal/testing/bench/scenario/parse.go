@@ -90,7 +90,7 @@ func (s *Scenario) NewError(path, format string, arguments ...any) error {
 type defaulter interface{ setDefaults() }
 
 func (g *MatchGroup) setDefaults() {
-	*g = MatchGroup{Count: 1, BitrateKbps: 2500, KeyframeInterval: 2 * time.Second, KeyframeSizeRatio: 8, FrameSizeCV: 0.3}
+	*g = MatchGroup{Count: 1, BitrateKbps: 2500, KeyframeInterval: 2 * time.Second, KeyframeSizeRatio: 8, FrameSizeCV: 0.3, TemporalLayers: 2}
 }
 
 func (g *ViewerGroup) setDefaults() {

@@ -91,6 +91,7 @@ type MatchGroup struct {
 	KeyframeInterval  time.Duration `yaml:"keyframe_interval"`
 	KeyframeSizeRatio float64       `yaml:"keyframe_size_ratio"`
 	FrameSizeCV       float64       `yaml:"frame_size_cv"`
+	TemporalLayers    int           `yaml:"temporal_layers"`
 	// AudioKbps is the bitrate of an audio track beside BitrateKbps, or 0 for none.
 	AudioKbps   int           `yaml:"audio_kbps"`
 	StartAt     time.Duration `yaml:"start_at"`

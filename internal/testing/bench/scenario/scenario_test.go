@@ -42,7 +42,7 @@ func TestParseAppliesDefaultsInEveryEncoding(t *testing.T) {
 		}
 		expectedMatch := MatchGroup{
 			Name: "ranked", Count: 3, BitrateKbps: 2500, KeyframeInterval: 2 * time.Second, KeyframeSizeRatio: 8,
-			FrameSizeCV: 0.3, StartAt: time.Second, StartSpread: 2 * time.Second,
+			FrameSizeCV: 0.3, TemporalLayers: 2, StartAt: time.Second, StartSpread: 2 * time.Second,
 		}
 		expectedViewers := ViewerGroup{
 			Name: "crowd", Count: 5, Matches: "ranked", Link: "broadband", ZipfExponent: 1,

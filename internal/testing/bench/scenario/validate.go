@@ -119,6 +119,7 @@ func (v *validator) validateMatches() {
 		v.require(err == nil, path+".name", "is the prefix of its match IDs: %v", err)
 		requireBetween(v, path+".count", group.Count, 1, maxMatchCount)
 		requireBetween(v, path+".bitrate_kbps", group.BitrateKbps, minBitrateKbps, maxBitrateKbps)
+		requireBetween(v, path+".temporal_layers", group.TemporalLayers, 2, protocol.MaxLayerCount)
 		if group.AudioKbps != 0 {
 			requireBetween(v, path+".audio_kbps", group.AudioKbps, synthetic.MinAudioKbps, synthetic.MaxAudioKbps)
 		}
