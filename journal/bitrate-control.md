@@ -37,3 +37,14 @@ recovery times. The lowest target is 1,250 kbit/s, the steady state moves betwee
 recovery takes 26 s. That 8% probe never stops during congestion, because nothing else reveals a recovery.
 
 The limit of 15 s for a silent relay was later [replaced](bp8-silent-relay-lowers-bitrate.md).
+
+## A minimum, and a lower resolution
+
+One slow viewer is the majority of an otherwise unwatched match, and brought its bitrate to a fifth, which the recording keeps. The floor is now half,
+or the publisher's `min_bitrate_kbps`. A minimum audience for a decrease was not built: the lone viewer of a small match would then never be helped.
+
+A target is useless if the encoder cannot meet it. Asked for 500 kbit/s, Chromium produced 895 at 720p. `CanvasPublisher` now measures its output, and lowers
+the size at the next keyframe, so that costs no extra one. In one run with random rectangles at 640x360 and a target of 400 kbit/s, H.264 went from 2,520 to 985 kbit/s
+and VP8 from 1,880 to about 1,000, and a viewer at 450 kbit/s from 2 and 4 to 9 fps. Colors stayed within 4 of the source, and the MP4 file had every picture.
+That content still exceeds the target at half the size, which is the limit because the recording keeps the size too. At the configured bitrate the size is always
+the configured one, since the game chose both.

@@ -82,6 +82,8 @@ type StreamConfig struct {
 	// BitrateKbps is the configured bitrate, and the ceiling of bitrate control.
 	// With 0 the encoder gets no Bitrate messages.
 	BitrateKbps int `json:"bitrate_kbps,omitempty"`
+	// MinBitrateKbps is the floor of bitrate control. With 0 it is half of BitrateKbps.
+	MinBitrateKbps int `json:"min_bitrate_kbps,omitempty"`
 	// KeyframeIntervalMillis is the periodic keyframe interval, or 0 if unknown.
 	KeyframeIntervalMillis int `json:"keyframe_interval_ms,omitempty"`
 	// ColorSpace is zero if the encoder gave none. Decoders then rely on the bitstream, or guess.
@@ -165,6 +167,8 @@ func (c *StreamConfig) Validate() error {
 			c.Width, c.Height, maxDimension)
 	case c.BitrateKbps < 0 || c.BitrateKbps > MaxBitrateKbps:
 		return Errorf(CodeBadRequest, "bitrate_kbps %d must be between 0 and %d", c.BitrateKbps, MaxBitrateKbps)
+	case c.MinBitrateKbps < 0 || c.MinBitrateKbps > c.BitrateKbps:
+		return Errorf(CodeBadRequest, "min_bitrate_kbps %d must be between 0 and bitrate_kbps %d", c.MinBitrateKbps, c.BitrateKbps)
 	case c.KeyframeIntervalMillis < 0 || c.KeyframeIntervalMillis > maxKeyframeIntervalMillis:
 		return Errorf(CodeBadRequest, "keyframe_interval_ms %d must be between 0 and %d",
 			c.KeyframeIntervalMillis, maxKeyframeIntervalMillis)

@@ -33,6 +33,7 @@ type publishCommand struct {
 	AckLog         string        `placeholder:"FILE" help:"Write a JSON line for each frame, save acknowledgement and gap."`
 
 	BitrateKbps      *int           `placeholder:"2500" help:"Bitrate of the synthetic encoder, 150 to 8000."`
+	MinBitrateKbps   int            `placeholder:"KBPS" help:"Lowest bitrate to which struggling viewers can bring the synthetic encoder. Default: half of --bitrate-kbps."`
 	AudioKbps        int            `placeholder:"KBPS" help:"Give the synthetic encoder an Opus track with this bitrate, 32 to 320."`
 	KeyframeInterval *time.Duration `placeholder:"2s" help:"Keyframe interval of the synthetic encoder."`
 	Seed             uint64         `help:"Seed of the synthetic encoder."`
@@ -60,9 +61,9 @@ func (c *publishCommand) checkFlags() error {
 		return fmt.Errorf("--duration %v must not be negative", c.Duration)
 	case c.SaveTimeout <= 0:
 		return fmt.Errorf("--save-timeout %v must be positive", c.SaveTimeout)
-	case c.Input != "" && (c.BitrateKbps != nil || c.AudioKbps != 0 || c.KeyframeInterval != nil || c.Seed != 0):
-		return errors.New("--bitrate-kbps, --audio-kbps, --keyframe-interval and --seed apply only to the synthetic encoder; " +
-			"--input is never re-encoded")
+	case c.Input != "" && (c.BitrateKbps != nil || c.MinBitrateKbps != 0 || c.AudioKbps != 0 || c.KeyframeInterval != nil || c.Seed != 0):
+		return errors.New("--bitrate-kbps, --min-bitrate-kbps, --audio-kbps, --keyframe-interval and --seed " +
+			"apply only to the synthetic encoder; --input is never re-encoded")
 	case c.Input == "" && (c.FrameRate != 0 || c.NoAudio || c.EndAtEOF):
 		return errors.New("--frame-rate, --no-audio and --end-at-eof apply only to --input")
 	case c.KeepOpen && c.EndAtEOF:
@@ -80,6 +81,7 @@ func (c *publishCommand) openSource(ctx context.Context) (source.Source, error) 
 	}
 	config := synthetic.DefaultConfig(c.Match)
 	config.Seed, config.AudioKbps, config.HasThirdLayer = c.Seed, c.AudioKbps, c.TemporalLayers == protocol.MaxLayerCount
+	config.MinBitrateKbps = c.MinBitrateKbps
 	if c.BitrateKbps != nil {
 		config.BitrateKbps = *c.BitrateKbps
 	}

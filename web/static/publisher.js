@@ -71,11 +71,12 @@ export class CanvasPublisher extends BaseTarget {
     if (this.#state !== 'new') throw new TuvaloError('bad_request', `start was called on a publisher that is ${this.#state}`);
     this.#state = 'starting';
     const {
-      codec, bitrateKbps = 2500, frameRate = 30, keyframeIntervalMs = 2000, temporalLayers = 2, audio, audioBitrateKbps = 48,
+      codec, bitrateKbps = 2500, minBitrateKbps, frameRate = 30, keyframeIntervalMs = 2000, temporalLayers = 2,
+      audio, audioBitrateKbps = 48,
       // 4:2:0 video needs even dimensions.
       width = this.#canvas.width & ~1, height = this.#canvas.height & ~1,
     } = this.#options;
-    const settings = { codec, width, height, bitrateKbps, frameRate, keyframeIntervalMs, temporalLayers };
+    const settings = { codec, width, height, bitrateKbps, minBitrateKbps, frameRate, keyframeIntervalMs, temporalLayers };
     try {
       const { encoder, format } = await openCanvasEncoder(settings, {
         handleFrame: (frame) => this.#writeFrame(frame),
@@ -90,7 +91,7 @@ export class CanvasPublisher extends BaseTarget {
       }
       const streamConfig = {
         ...format, width, height, bitrate_kbps: bitrateKbps, keyframe_interval_ms: keyframeIntervalMs, audio: this.#audioEncoder?.track,
-        ...(temporalLayers > 2 && { layer_count: temporalLayers }),
+        min_bitrate_kbps: minBitrateKbps, ...(temporalLayers > 2 && { layer_count: temporalLayers }),
       };
       const grant = await this.#requestGrant();
       if ((grant.delay_ms ?? 0) < (this.#options.delayMs ?? 0)) {

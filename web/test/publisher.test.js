@@ -141,3 +141,17 @@ for (const [replacementMatrix, expected] of [['bt470bg', 'smpte170m'], ['smpte17
     assert.deepEqual(inputMatrices, [undefined, 'smpte170m', expected]);
   });
 }
+
+test('an encoder that exceeds a lowered target gets a smaller size at a periodic keyframe', async () => {
+  const encoders = installVideoEncoder({ restartsAtConfigure: true });
+  const settings = { width: 1280, height: 720, bitrateKbps: 100, frameRate: 20, keyframeIntervalMs: 2000 };
+  const keyframes = [];
+  const encoder = new CanvasEncoder({ width: 1280, height: 720 }, settings, {
+    handleFrame: ({ kind, timestamp }) => kind === FrameKind.KEYFRAME && keyframes.push(`${timestamp / MILLISECOND}: ${encoders[0].width}`),
+  });
+  for (let nowMs = 0; nowMs < 9000; nowMs += 50) {
+    if (nowMs === 0 || nowMs === 6000) encoder.setBitrate(nowMs ? 100 : 1);
+    assert.ok(await encoder.captureFrame(nowMs * MILLISECOND, {}));
+  }
+  assert.deepEqual(keyframes, ['0: 1280', '2000: 1280', '4000: 896', '6000: 1280', '8000: 1280']);
+});

@@ -34,6 +34,8 @@ type Config struct {
 	Match       string
 	Seed        uint64
 	BitrateKbps int
+	// MinBitrateKbps is that of protocol.StreamConfig.
+	MinBitrateKbps int
 	// KeyframeInterval is the period of keyframes. Extra keyframes do not shift it.
 	KeyframeInterval time.Duration
 	// KeyframeSizeRatio is a keyframe's size over the mean frame size. A keyframe is
@@ -59,6 +61,8 @@ func (c *Config) validate() error {
 	switch {
 	case c.BitrateKbps < MinBitrateKbps || c.BitrateKbps > MaxBitrateKbps:
 		return fmt.Errorf("bitrate %d kbit/s must be between %d and %d", c.BitrateKbps, MinBitrateKbps, MaxBitrateKbps)
+	case c.MinBitrateKbps != 0 && (c.MinBitrateKbps < MinBitrateKbps || c.MinBitrateKbps > c.BitrateKbps):
+		return fmt.Errorf("minimum bitrate %d kbit/s must be between %d and the bitrate %d", c.MinBitrateKbps, MinBitrateKbps, c.BitrateKbps)
 	case c.KeyframeInterval < minKeyframeInterval || c.KeyframeInterval > maxKeyframeInterval:
 		return fmt.Errorf("keyframe interval %v must be between %v and %v",
 			c.KeyframeInterval, minKeyframeInterval, maxKeyframeInterval)
@@ -173,6 +177,7 @@ func (e *Encoder) StreamConfig() protocol.StreamConfig {
 		Width:                  size.X,
 		Height:                 size.Y,
 		BitrateKbps:            e.config.BitrateKbps,
+		MinBitrateKbps:         e.config.MinBitrateKbps,
 		KeyframeIntervalMillis: int(GetFrameTime(e.gopLength).Milliseconds()),
 		Audio:                  e.getAudioConfig(),
 	}

@@ -48,7 +48,7 @@ func (e *Encoder) activate(now time.Duration, message *protocol.Activate) {
 		if current <= 0 || current > configured {
 			current = configured
 		}
-		e.bitrate = feedback.NewBitrateController(configured, current)
+		e.bitrate = feedback.NewBitrateController(configured, e.config.MinBitrateKbps, current)
 	}
 	e.peer.StartSaving(message.SavedThrough, message.SentThrough)
 }

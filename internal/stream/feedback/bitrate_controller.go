@@ -1,6 +1,7 @@
 package feedback
 
 import (
+	"cmp"
 	"time"
 
 	"tuvalo.example/spectator/protocol"
@@ -27,9 +28,9 @@ const (
 	minStep = 0.08
 	// shareTolerance is the rise in the struggling share that counts as noise.
 	shareTolerance = 0.03
-	// The target never falls below configured/floorDivisor or minTargetKbps, so that
-	// the minority keeps a usable picture.
-	floorDivisor  = 5
+	// By default, the target never falls below configured/floorDivisor or minTargetKbps, so that
+	// the minority and the recording keep a usable picture.
+	floorDivisor  = 2
 	minTargetKbps = 150
 )
 
@@ -62,11 +63,12 @@ type increase struct {
 
 // NewBitrateController returns a BitrateController for an encoder that now runs at currentKbps
 // (0 means configuredKbps). With configuredKbps 0 the target never changes.
-func NewBitrateController(configuredKbps, currentKbps int) *BitrateController {
+// minKbps is protocol.StreamConfig.MinBitrateKbps.
+func NewBitrateController(configuredKbps, minKbps, currentKbps int) *BitrateController {
 	if currentKbps <= 0 {
 		currentKbps = configuredKbps
 	}
-	floorKbps := min(configuredKbps, max(minTargetKbps, configuredKbps/floorDivisor))
+	floorKbps := min(configuredKbps, cmp.Or(minKbps, max(minTargetKbps, configuredKbps/floorDivisor)))
 	return &BitrateController{
 		configuredKbps: configuredKbps,
 		floorKbps:      floorKbps,

@@ -31,7 +31,7 @@ func countAudience(relay string, viewerCount, lowKbps, highKbps, targetKbps int)
 func simulateControl(seconds int, getReports func(second, targetKbps int) []protocol.Audience) []int {
 	var audiences AudienceTable
 	var estimator SizeEstimator
-	controller := NewBitrateController(configuredKbps, 0)
+	controller := NewBitrateController(configuredKbps, 0, 0)
 	targets := slices.Repeat([]int{configuredKbps}, seconds)
 	for second := range targets {
 		now := time.Duration(second) * time.Second
@@ -100,6 +100,21 @@ func TestPermanentMinorityDoesNotPreventRecovery(t *testing.T) {
 	}
 }
 
+func TestOneSlowViewerLowersTheTargetOnlyToTheMinimum(t *testing.T) {
+	for _, test := range []struct{ configuredKbps, minKbps, expectedKbps int }{
+		{2500, 0, 1250}, {2500, 400, 400}, {2500, 2500, 2500}, {200, 0, 150},
+	} {
+		controller, targetKbps := NewBitrateController(test.configuredKbps, test.minKbps, 0), test.configuredKbps
+		for second := range 60 {
+			entries := []protocol.Audience{countAudience("relay", 1, 50, 50, targetKbps)}
+			targetKbps, _ = controller.Update(time.Duration(second)*time.Second, entries, 0)
+		}
+		if targetKbps != test.expectedKbps {
+			t.Errorf("%+v: the target is %d", test, targetKbps)
+		}
+	}
+}
+
 func TestNoDecreaseWithoutEvidence(t *testing.T) {
 	for name, modify := range map[string]func(second int, audience *protocol.Audience){
 		"exactly half":    func(_ int, a *protocol.Audience) { a.StrugglingCount = 5 },
@@ -120,8 +135,8 @@ func TestNoDecreaseWithoutEvidence(t *testing.T) {
 }
 
 func TestInitialTarget(t *testing.T) {
-	for _, test := range [][3]int{{2500, 1200, 1200}, {2500, 0, 2500}, {2500, 9000, 2500}, {2500, 1, 500}, {0, 700, 0}} {
-		if target, changed := NewBitrateController(test[0], test[1]).Update(time.Hour, nil, 0); target != test[2] || changed {
+	for _, test := range [][3]int{{2500, 1300, 1300}, {2500, 0, 2500}, {2500, 9000, 2500}, {2500, 1, 1250}, {0, 700, 0}} {
+		if target, changed := NewBitrateController(test[0], 0, test[1]).Update(time.Hour, nil, 0); target != test[2] || changed {
 			t.Errorf("configured %d, current %d: target %d, changed %v", test[0], test[1], target, changed)
 		}
 	}

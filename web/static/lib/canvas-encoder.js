@@ -5,6 +5,7 @@ import { readCodecString } from './h264.js';
 import { BT601_COLOR_SPACE, LUMA_WEIGHTS, convertToI420 } from './i420.js';
 import { MIN_KEYFRAME_SPACING } from './keyframe-limiter.js';
 import { FrameKind, MAX_LAYER_COUNT, MILLISECOND, SECOND, TuvaloError } from './protocol.js';
+import { ResolutionController } from './resolution-controller.js';
 import { requireWebCodecs } from './support.js';
 
 /**
@@ -15,6 +16,7 @@ import { requireWebCodecs } from './support.js';
  * @property {number} width
  * @property {number} height
  * @property {number} bitrateKbps
+ * @property {number} [minBitrateKbps]
  * @property {number} frameRate
  * @property {number} keyframeIntervalMs
  * @property {number} temporalLayers
@@ -45,14 +47,17 @@ async function listEncoderConfigs(settings) {
       throw new TuvaloError('bad_request', `${name} ${value} must be an integer between ${minimum} and ${maximum}`);
     }
   }
-  const { width, height } = settings;
+  const { width, height, bitrateKbps, minBitrateKbps = bitrateKbps } = settings;
+  if (!Number.isInteger(minBitrateKbps) || minBitrateKbps < 1 || minBitrateKbps > bitrateKbps) {
+    throw new TuvaloError('bad_request', `minBitrateKbps ${minBitrateKbps} must be an integer between 1 and bitrateKbps ${bitrateKbps}`);
+  }
   const scalabilityMode = `L1T${settings.temporalLayers}`;
   const codecs = settings.codec ? [settings.codec] : DEFAULT_CODECS;
   const configs = [];
   for (const codec of codecs) {
     /** @type {VideoEncoderConfig} */
     const config = {
-      codec, width, height, bitrate: settings.bitrateKbps * 1000, framerate: settings.frameRate,
+      codec, width, height, bitrate: bitrateKbps * 1000, framerate: settings.frameRate,
       latencyMode: 'realtime', scalabilityMode, avc: codec.startsWith('avc') ? { format: 'annexb' } : undefined,
     };
     if ((await VideoEncoder.isConfigSupported(config)).supported) configs.push(config);
@@ -102,6 +107,7 @@ export class CanvasEncoder {
   /** Whether the encoder is a replacement whose conversion has yet to be measured. */
   #needsColorCheck = false;
   #settings;
+  #resolution;
   #frameInterval;
   #keyframeInterval;
   /** @type {CodecSupervisor<VideoEncoder>} */
@@ -124,6 +130,7 @@ export class CanvasEncoder {
     this.#config = config;
     this.#handler = handler;
     this.#settings = settings;
+    this.#resolution = new ResolutionController(settings);
     // VP8 and its IVF files cannot declare a color space. Without readable pixels, the browser converts them as for any codec.
     this.#convertsColors = config.codec === 'vp8' && canReadImageData();
     if (this.#convertsColors) this.#colorSpace = BT601_COLOR_SPACE;
@@ -197,8 +204,9 @@ export class CanvasEncoder {
     if (!this.#encoder.isRunning || this.#encoder.queueSize >= MAX_QUEUE_SIZE) return false;
     this.#nextFrameAt = Math.max(this.#nextFrameAt, now - this.#frameInterval / 2) + this.#frameInterval;
     const timestamp = now - (this.startedAt ??= now);
+    const options = this.#applyCommands(timestamp);
     this.#context.drawImage(canvas, 0, 0, this.#config.width, this.#config.height);
-    if (!this.#encodePicture(timestamp, this.#applyCommands(timestamp))) return false;
+    if (!this.#encodePicture(timestamp, options)) return false;
     this.#nextKeyframeTimestamp = timestamp - timestamp % this.#keyframeInterval + this.#keyframeInterval;
     return true;
   }
@@ -211,6 +219,7 @@ export class CanvasEncoder {
   setBitrate(targetKbps) {
     this.#hasNewBitrate ||= this.#config.bitrate !== targetKbps * 1000;
     this.#config = { ...this.#config, bitrate: targetKbps * 1000 };
+    this.#resolution.setTarget(targetKbps);
   }
 
   /** Resolves when every picture has been output, or the encoder has failed. */
@@ -228,10 +237,20 @@ export class CanvasEncoder {
     const isPeriodic = timestamp >= this.#nextKeyframeTimestamp;
     if (!isPeriodic && timestamp < this.#extraKeyframeTimestamp + MIN_KEYFRAME_SPACING) return { keyFrame: false };
     const keyFrame = isPeriodic || this.#isKeyframeRequested;
-    if (this.#hasNewBitrate) this.#encoder.configure(this.#config);
+    const hasNewSize = keyFrame && this.#updateSize();
+    if (this.#hasNewBitrate || hasNewSize) this.#encoder.configure(this.#config);
     if (!isPeriodic && (keyFrame || this.#hasNewBitrate)) this.#extraKeyframeTimestamp = timestamp;
     this.#isKeyframeRequested = this.#hasNewBitrate = false;
     return { keyFrame };
+  }
+
+  /** Returns whether the size has changed, which needs a keyframe. */
+  #updateSize() {
+    const size = this.#resolution.chooseSize();
+    if (!size) return false;
+    this.#config = { ...this.#config, ...size };
+    this.#context = this.#createContext();
+    return true;
   }
 
   /** @param {number} timestamp @param {VideoEncoderEncodeOptions} options */
@@ -258,6 +277,7 @@ export class CanvasEncoder {
   #handleOutput(chunk, metadata) {
     if (this.#needsColorCheck) void this.#checkReplacementColors();
     if (chunk.type !== 'key' && chunk.timestamp === this.#extraKeyframeTimestamp) this.#extraKeyframeTimestamp = -Infinity;
+    this.#resolution.recordFrame(chunk.timestamp, chunk.byteLength);
     // A frame without a layer ID may be a reference, so it is T0.
     const deltaKind = [FrameKind.T0, FrameKind.T1, FrameKind.T2][metadata?.svc?.temporalLayerId ?? 0] ?? FrameKind.T0;
     this.#handler.handleFrame({

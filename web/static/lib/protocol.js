@@ -33,7 +33,7 @@ export const SourceState = Object.freeze({ HEALTHY: 0, CONNECTING: 1, STARVED: 2
  * @typedef {FrameID & {base_sequence: number, timestamp_us: number, audio?: FrameID & {timestamp_us: number},
  *   event?: FrameID}} Cursor
  * @typedef {{epoch: number, codec: string, width: number, height: number,
- *   bitrate_kbps?: number, keyframe_interval_ms?: number, color_space?: ColorSpace, display?: Display,
+ *   bitrate_kbps?: number, min_bitrate_kbps?: number, keyframe_interval_ms?: number, color_space?: ColorSpace, display?: Display,
  *   layer_count?: number, reorder_depth?: number, audio?: AudioConfig}} StreamConfig
  * @typedef {{codec: string, sample_rate: number, channel_count: number, description?: string,
  *   bitrate_kbps?: number}} AudioConfig `description` is base64.
