@@ -52,6 +52,18 @@ documented API of that file. A node of another release can therefore answer an u
 `no-store`, so a rolling upgrade behind one name breaks no page. The worker is a string in that file, which removed the player's
 retries of the worker's download.
 
+## On a slow link
+
+At 800 kbit/s and 150 ms, `tuvalo-bench playback` gave these medians of four visits: the document has arrived at 0.62 s, the player at 1.15 s, and its worker
+runs at 1.23 s. The two files have 42 kB, so 0.42 s of that is their transfer and 0.6 s is four round trips. The first picture came at 4.9 s, 2.8 s after the relay's first message.
+
+| Option | Gain | Why it was not kept |
+|---|---|---|
+| `<link rel="modulepreload">` for the player | 27 ms, measured | It is requested while the only connection is busy, so a browser may start a second handshake |
+| Brotli | 4.8 kB, or 48 ms | Not built. It needs another dependency |
+| The player in the document | One round trip | Not built. Every later visit to another match would download it again, for 0.32 s |
+| A worker from the document that opens the WebSocket | About 0.4 s | Not built, for the reason below |
+
 ## Result
 
 A first visit takes 4 HTTP requests (document, player, ticket and title), 2 WebSockets and 37 kB. A second visit within ten minutes

@@ -120,6 +120,29 @@ for (const videoDelayMs of [10, 700, 1850]) {
   });
 }
 
+/** The first 800 ms of each GOP, as on a link that needs 900 ms for a keyframe. */
+const getTruncatedGOPDelay = (timestampMs) => timestampMs % GOP_MS < 800 ? 900 + timestampMs % GOP_MS / 2 : undefined;
+const listGaps = (pictures) => listPairs(pictures).map(([first, second]) => second.timeMs - first.timeMs);
+
+test('a muted player spreads the starts of GOPs, and returns to normal speed', async (t) => {
+  const viewer = createViewer(t, MUTED);
+  const getVideoDelay = (timestampMs) => timestampMs < 12_000 ? getTruncatedGOPDelay(timestampMs) : 900;
+  await playMatch(viewer, { seconds: 18, getVideoDelay, isLinkSlow: true });
+  assert.equal(viewer.pictures.length, 6 * 20 + 6 * 25);
+  checkAtMost(listGaps(selectSeconds(viewer.pictures, 2)), 300, 'gap');
+  checkAtMost(listDelays(viewer.pictures), 1900, 'delay');
+  checkAtMost(listUnevenness(selectSeconds(viewer.pictures, 14)), 10, 'unevenness');
+});
+
+for (const [name, controls, isLinkSlow] of [['with sound', SOUND_ON, true], ['of a source that pauses', MUTED, false]]) {
+  test(`the starts of GOPs ${name} keep their speed`, async (t) => {
+    const viewer = createViewer(t, controls);
+    await playMatch(viewer, { seconds: 16, getVideoDelay: getTruncatedGOPDelay, isLinkSlow });
+    assert.equal(selectSeconds(viewer.pictures, 12).length, 2 * 20);
+    checkAtMost(listUnevenness(selectSeconds(viewer.pictures, 12)), 10, 'unevenness');
+  });
+}
+
 test('sound continues evenly while video is dropped', async (t) => {
   const viewer = createViewer(t, SOUND_ON);
   await playMatch(viewer, { seconds: 4, getVideoDelay: (timestampMs) => timestampMs < 1000 ? 10 : undefined });

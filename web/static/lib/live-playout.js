@@ -3,7 +3,7 @@ import { readClock } from './clock.js';
 import { FrameDecoder } from './decoder.js';
 import { DueQueue } from './due-queue.js';
 import { DELAY_RESERVE, DRAW_LEAD_TIME, MAX_DELAY, PlayoutClock, WINDOW_DURATION } from './playout-clock.js';
-import { MILLISECOND, getPresentationTime } from './protocol.js';
+import { FrameKind, MILLISECOND, getPresentationTime } from './protocol.js';
 import { SlidingMaximum } from './sliding-maximum.js';
 import { STRETCH_LEAD_TIME } from './time-stretcher.js';
 
@@ -25,6 +25,10 @@ const MAX_STEADY_DECODE_TIME = 200 * MILLISECOND;
 const MAX_WAITING_PICTURE_COUNT = 4;
 /** A picture that is ready more than this after its sound is not drawn. */
 const MAX_PICTURE_LAG = 20 * MILLISECOND;
+/** Of a longer gap between two pictures, a silent player skips the rest. */
+const MAX_PICTURE_INTERVAL = 200 * MILLISECOND;
+/** A GOP's pictures are expected to span this share of the previous one's. An underestimate leaves no freeze. */
+const SPREAD_DURATION_RATIO = 0.8;
 /** Sound leaves for the page this long before its lead time, if it has arrived. The clock cannot change within it. */
 const AUDIO_LOOKAHEAD = 100 * MILLISECOND;
 /** A longer interval of two packets is taken for a gap in the track. */
@@ -53,6 +57,10 @@ export class LivePlayout {
   #joinedAt = Infinity;
   #hasPicture = false;
   #packetTimestamp = -Infinity;
+  /** The timestamps of the latest keyframe and of the latest video frame. */
+  #run = { start: 0, end: Infinity };
+  /** Sound before this is not played, because `#spreadRun` has skipped its time. */
+  #skippedTimestamp = -Infinity;
   /** The end of the sound that has been output. */
   #soundEnd = { timestamp: -Infinity, time: -Infinity };
 
@@ -91,13 +99,15 @@ export class LivePlayout {
     if (leadTime !== undefined) {
       const neededTime = now + leadTime + STRETCH_LEAD_TIME;
       clock.observeFrame(now, timestamp, { neededTime, latestTime: frame.capture_time + MAX_DELAY });
+      clock.stopSpreading();
       if (clock.getTime(timestamp) < now + leadTime) {
         // On a link that has slowed down, the next packets are later still.
         if (this.#soundEnd.time > -Infinity) clock.startRecovery(timestamp);
         clock.postponeTimestamp(timestamp, neededTime);
       }
     }
-    const getDueTime = () => clock.getTime(timestamp) - (this.#getAudioLeadTime() ?? 0) - STRETCH_LEAD_TIME - AUDIO_LOOKAHEAD;
+    const getDueTime = () => timestamp < this.#skippedTimestamp
+      ? -Infinity : clock.getTime(timestamp) - (this.#getAudioLeadTime() ?? 0) - STRETCH_LEAD_TIME - AUDIO_LOOKAHEAD;
     this.#packets.addTask(getDueTime, () => this.#decodePacket(clock, frame, config, duration));
     this.#runDueTasks();
   }
@@ -111,6 +121,7 @@ export class LivePlayout {
     const { timestamp } = frame;
     const clock = this.#acceptFrame(now, config);
     if (frame.capture_time >= this.#joinedAt) this.#observeVideoFrame(now, frame, isLinkSlow);
+    this.#run = { start: frame.kind === FrameKind.KEYFRAME ? timestamp : this.#run.start, end: timestamp };
     const getDueTime = () => {
       if (this.#paused) return -Infinity;
       if (this.#pictures.size >= MAX_WAITING_PICTURE_COUNT) return Infinity;
@@ -130,7 +141,7 @@ export class LivePlayout {
     await this.#frames.waitUntilDrained();
     await this.videoDecoder.flush();
     await this.#pictures.waitUntilDrained();
-    await this.#packets.waitUntilDrained();
+    if (this.#getAudioLeadTime() !== undefined) await this.#packets.waitUntilDrained();
   }
 
   /** Returns the clock of the frame's epoch. @param {number} now @param {StreamConfig} config */
@@ -145,13 +156,32 @@ export class LivePlayout {
   #observeVideoFrame(now, frame, isLinkSlow) {
     // Without sound, a later picture can be drawn when it arrives, so a fast link keeps the reserve after an outage.
     const keepsReserve = !isLinkSlow && this.#getAudioLeadTime() === undefined;
-    const neededTime = Math.min(now + this.#getVideoLeadTime(), keepsReserve ? frame.capture_time + MAX_DELAY - DELAY_RESERVE : Infinity);
+    const maxNeededTime = keepsReserve ? frame.capture_time + MAX_DELAY - DELAY_RESERVE : Infinity;
+    const neededTime = Math.min(now + this.#getVideoLeadTime(), maxNeededTime);
     const isSoundPlaying = this.#soundEnd.time > now;
     // A slow decoder needs time for the frames that the buffer has hidden from the relay.
     const backlogTime = isSoundPlaying ? 0 : Math.max(this.#decodeTime.value - MAX_STEADY_DECODE_TIME, 0);
     const latestTime = frame.capture_time + MAX_DELAY - backlogTime - (getPresentationTime(frame) - frame.timestamp);
     this.#clock.observeFrame(now, frame.timestamp, { neededTime, latestTime });
+    if (frame.kind === FrameKind.KEYFRAME) {
+      this.#clock.stopSpreading();
+      if (isLinkSlow && this.#getAudioLeadTime() === undefined) this.#spreadRun(frame.timestamp, neededTime);
+    }
     if (!isSoundPlaying) this.#clock.postponeTimestamp(frame.timestamp, neededTime);
+  }
+
+  /**
+   * A slow link carries only the start of each GOP. Without sound, the player skips the missing time before a
+   * keyframe, and shows the following pictures in slow motion, so that they last until the next keyframe.
+   * @param {number} timestamp @param {number} neededTime
+   */
+  #spreadRun(timestamp, neededTime) {
+    const { start, end } = this.#run;
+    const gap = timestamp - end - MAX_PICTURE_INTERVAL;
+    if (gap <= 0) return;
+    const time = Math.max(neededTime, this.#clock.getTime(end) + MAX_PICTURE_INTERVAL);
+    this.#clock.startSpreading(timestamp, time, { duration: SPREAD_DURATION_RATIO * (end - start), gap });
+    this.#skippedTimestamp = timestamp;
   }
 
   #runDueTasks() {
@@ -171,7 +201,7 @@ export class LivePlayout {
     this.audioDecoder.setConfig(config);
     if (this.#getAudioLeadTime() === undefined) return;
     const playAt = clock.getTime(frame.timestamp);
-    if (playAt <= readClock()) {
+    if (playAt <= readClock() || frame.timestamp < this.#skippedTimestamp) {
       this.audioDecoder.decodeFrame(frame);
       return;
     }

@@ -51,6 +51,8 @@ export class PlayoutClock {
   #highestNeed = new SlidingMaximum();
   #lowestNeed = new SlidingMaximum();
   #lowestLimit = new SlidingMaximum();
+  /** Replaces the target while pictures are spread. @type {{target: number, end: number} | undefined} */
+  #spread;
 
   /** @param {number} earliestTime is the end of the previous epoch. */
   constructor(earliestTime = -Infinity) {
@@ -105,6 +107,21 @@ export class PlayoutClock {
     this.#recoveryEndTimestamp = timestamp + RECOVERY_DURATION;
   }
 
+  /**
+   * Makes `timestamp` due at `time`, and slows the following `duration` of media so that it also fills `gap`.
+   * It lasts until `stopSpreading`. @param {number} timestamp @param {number} time @param {{duration: number, gap: number}} run
+   */
+  startSpreading(timestamp, time, { duration, gap }) {
+    this.commitTimestamp(timestamp - 1);
+    const offset = Math.min(time - timestamp, this.#getLimit());
+    this.#spread = { target: offset + gap, end: timestamp + duration };
+    this.#startSegment(offset);
+  }
+
+  stopSpreading() {
+    this.#spread = undefined;
+  }
+
   #getLimit() {
     return -this.#lowestLimit.value;
   }
@@ -114,7 +131,7 @@ export class PlayoutClock {
     const headroom = this.#committedTimestamp < this.#recoveryEndTimestamp
       ? RISE.duration * RISE.maxSlope : JITTER_HEADROOM_RATIO * (need + this.#lowestNeed.value);
     const target = Math.max(Math.min(need + headroom, limit - DELAY_RESERVE), need + MIN_HEADROOM);
-    return Math.min(target, limit);
+    return Math.min(this.#spread?.target ?? target, limit);
   }
 
   /** @param {number} timestamp */
@@ -129,7 +146,9 @@ export class PlayoutClock {
   #startSegment(offset) {
     const [start, target] = [this.#committedTimestamp + 1, this.#getTarget()];
     const { duration, minSlope, maxSlope } = target > offset ? RISE : FALL;
-    const slope = clampValue(Math.abs(target - offset) / duration, minSlope, maxSlope);
+    const slope = this.#spread && this.#spread.end > start
+      ? Math.max(target - offset, 0) / (this.#spread.end - start)
+      : clampValue(Math.abs(target - offset) / duration, minSlope, maxSlope);
     if (this.#segments[0]?.start === start) this.#segments.shift();
     this.#segments.unshift({ start, offset, target, slope });
     while ((this.#segments.at(-2)?.start ?? start) < start - MAX_FRAME_AGE) this.#segments.pop();

@@ -61,7 +61,11 @@ new BroadcastChannel('probe').onmessage = ({ data: { step, timeMs, arrivals = []
 // The player creates its worker from a blob.
 window.Blob = class extends Blob {
   constructor(parts, options) {
-    trace.steps_ms.script ??= performance.now();
+    const [[page], [module]] = ['navigation', 'resource'].map((type) => performance.getEntriesByType(type));
+    trace.steps_ms = {
+      document_request: page.requestStart, document_end: page.responseEnd,
+      script_request: module?.requestStart, script_end: module?.responseEnd, script: performance.now(), ...trace.steps_ms,
+    };
     if (hasSound) queueMicrotask(() => { document.querySelector('tuvalo-player').muted = false; });
     super([`(${probeWorker})(${performance.timeOrigin}, ${SAMPLE_SCALE_MS});`, ...parts], options);
   }
