@@ -67,6 +67,10 @@ What is worse or unchanged:
 
 ## Wrong guesses
 
+- The first version skipped 3 frames in CI's failover test, on a host that lost up to 59% of its CPU time. The worker discarded the older pictures once one had waited
+  200 ms for the page. That had cost nothing while frames were decoded only as the page took them, but a buffer keeps decoding by its clock. A muted picture now waits for 1 s.
+  The failover had also left a delay of 1.5 s for 16 s, which a stall of 0.45 s would turn into stale pictures, so a muted player on a fast link now buffers for at most 0.5 s of jitter.
+  The table above precedes that limit.
 - A property test on random links found two faults of the first version. Packets that arrived during a pause were played by the previous clock
   after it, up to 1.2 s from their pictures. The first picture after a pause was exempt from the check for lateness.
 - With three frames per write, the delay with sound was 390 ms for arrivals within 116 ms. The buffer was not the cause: the page's lead

@@ -91,14 +91,14 @@ test('a clean link has even motion and little delay, also right after a backlog'
   checkAtMost(listUnevenness(selectSeconds(viewer.pictures, 1)), 0, 'unevenness');
 });
 
-for (const [name, getVideoDelay, maxDelayMs] of [
+for (const [name, getVideoDelay, maxDelayMs, isLinkSlow] of [
   ['batches of three frames', (timestampMs) => 90 - timestampMs % 120, 120],
   ['300 ms of jitter', createJitter(300, 1), 400],
-  ['keyframes that take 900 ms', (timestampMs) => Math.max(900 - timestampMs % GOP_MS / 2, 10), 1140],
+  ['keyframes that take 900 ms', (timestampMs) => Math.max(900 - timestampMs % GOP_MS / 2, 10), 1140, true],
 ]) {
   test(`motion is even with ${name}`, async (t) => {
     const viewer = createViewer(t, MUTED);
-    await playMatch(viewer, { seconds: 30, getVideoDelay });
+    await playMatch(viewer, { seconds: 30, getVideoDelay, isLinkSlow });
     assert.equal(viewer.pictures.length, 750);
     checkAtMost(listUnevenness(selectSeconds(viewer.pictures, 8)), 10, 'unevenness');
     checkAtMost(listDelays(viewer.pictures), maxDelayMs, 'delay');
@@ -163,9 +163,9 @@ test('a stall of both tracks, as in a failover, pauses them together and loses n
 
 test('a muted player on a fast link keeps a reserve of time after an outage', async (t) => {
   const viewer = createViewer(t, MUTED);
-  await playMatch(viewer, { seconds: 8, getVideoDelay: (timestampMs) => timestampMs < 2000 ? 10 : Math.max(3900 - timestampMs, 10) });
-  assert.equal(viewer.pictures.length, 200);
-  checkAtMost(listDelays(selectSeconds(viewer.pictures, 2.5)), 1510, 'delay');
+  await playMatch(viewer, { seconds: 12, getVideoDelay: (timestampMs) => timestampMs < 6000 ? 10 : Math.max(7900 - timestampMs, 10) });
+  assert.equal(viewer.pictures.length, 300);
+  checkAtMost(listDelays(selectSeconds(viewer.pictures, 7.4)), 650, 'delay');
 });
 
 test('no picture leaves its sound on random links, through muting and pausing', async (t) => {

@@ -2,7 +2,7 @@ import { PacketDecoder } from './audio-decoder.js';
 import { readClock } from './clock.js';
 import { FrameDecoder } from './decoder.js';
 import { DueQueue } from './due-queue.js';
-import { DELAY_RESERVE, DRAW_LEAD_TIME, MAX_DELAY, PlayoutClock, WINDOW_DURATION } from './playout-clock.js';
+import { DRAW_LEAD_TIME, MAX_DELAY, PlayoutClock, WINDOW_DURATION } from './playout-clock.js';
 import { FrameKind, MILLISECOND, getPresentationTime } from './protocol.js';
 import { SlidingMaximum } from './sliding-maximum.js';
 import { STRETCH_LEAD_TIME } from './time-stretcher.js';
@@ -25,6 +25,13 @@ const MAX_STEADY_DECODE_TIME = 200 * MILLISECOND;
 const MAX_WAITING_PICTURE_COUNT = 4;
 /** A picture that is ready more than this after its sound is not drawn. */
 const MAX_PICTURE_LAG = 20 * MILLISECOND;
+/** Without sound, a picture is still drawn after a stall of the page of up to this. */
+const MAX_SILENT_WAIT_MS = 1000;
+/**
+ * Without sound, a link that carries every frame is buffered for this much jitter. A later picture follows an outage, and is
+ * drawn when it arrives. A higher delay would leave too little time for a stall of the device.
+ */
+const MAX_FAST_LINK_JITTER = 500 * MILLISECOND;
 /** Of a longer gap between two pictures, a silent player skips the rest. */
 const MAX_PICTURE_INTERVAL = 200 * MILLISECOND;
 /** A GOP's pictures are expected to span this share of the previous one's. An underestimate leaves no freeze. */
@@ -73,6 +80,11 @@ export class LivePlayout {
       handleFailure: output.finish,
     }, { flushesWhenIdle: true });
     this.audioDecoder = new PacketDecoder((block) => output.playAudio(block));
+  }
+
+  /** How long a picture may wait for a busy page. Undefined with sound, from which a late picture would part. */
+  get maxPictureWaitMs() {
+    return this.#getAudioLeadTime() === undefined ? MAX_SILENT_WAIT_MS : undefined;
   }
 
   /** @param {Controls} controls */
@@ -154,15 +166,12 @@ export class LivePlayout {
 
   /** @param {number} now @param {Frame} frame @param {boolean} isLinkSlow */
   #observeVideoFrame(now, frame, isLinkSlow) {
-    // Without sound, a later picture can be drawn when it arrives, so a fast link keeps the reserve after an outage.
-    const keepsReserve = !isLinkSlow && this.#getAudioLeadTime() === undefined;
-    const maxNeededTime = keepsReserve ? frame.capture_time + MAX_DELAY - DELAY_RESERVE : Infinity;
-    const neededTime = Math.min(now + this.#getVideoLeadTime(), maxNeededTime);
     const isSoundPlaying = this.#soundEnd.time > now;
     // A slow decoder needs time for the frames that the buffer has hidden from the relay.
     const backlogTime = isSoundPlaying ? 0 : Math.max(this.#decodeTime.value - MAX_STEADY_DECODE_TIME, 0);
     const latestTime = frame.capture_time + MAX_DELAY - backlogTime - (getPresentationTime(frame) - frame.timestamp);
-    this.#clock.observeFrame(now, frame.timestamp, { neededTime, latestTime });
+    const maxJitter = isLinkSlow || this.#getAudioLeadTime() !== undefined ? Infinity : MAX_FAST_LINK_JITTER;
+    const neededTime = this.#clock.observeFrame(now, frame.timestamp, { neededTime: now + this.#getVideoLeadTime(), latestTime, maxJitter });
     if (frame.kind === FrameKind.KEYFRAME) {
       this.#clock.stopSpreading();
       if (isLinkSlow && this.#getAudioLeadTime() === undefined) this.#spreadRun(frame.timestamp, neededTime);

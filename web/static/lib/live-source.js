@@ -194,7 +194,7 @@ export class LiveSource {
   #handlePicture(picture, header) {
     const now = readClock();
     if (now - header.capture_time < MAX_FRAME_AGE) this.#pictureAt = now;
-    this.#output.presentPicture(picture, header);
+    this.#output.presentPicture(picture, header, this.#playout.maxPictureWaitMs);
   }
 
   /** @param {TuvaloError} [error] */

@@ -39,7 +39,8 @@
  * @typedef {object} SourceOutput
  * @property {() => Promise<string>} fetchToken
  * @property {(size: number) => void} countBytes
- * @property {(picture: VideoFrame, header: FrameHeader) => void} presentPicture Takes ownership of `picture`.
+ * @property {(picture: VideoFrame, header: FrameHeader, maxWaitMs?: number) => void} presentPicture Takes ownership of
+ *   `picture`. A newer one may replace it once it has waited `maxWaitMs` for the page.
  * @property {(events: import('./timed-event.js').TimedEvent[]) => void} addEvents Takes them in order, with their repeats.
  * @property {(block: AudioBlock) => void} playAudio
  * @property {() => void} discardAudio Silences the blocks that have yet to be heard.

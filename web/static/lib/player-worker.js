@@ -4,6 +4,7 @@
 import { ClockEstimator, readClock } from './clock.js';
 import { EventTimeline } from './event-timeline.js';
 import { LiveSource } from './live-source.js';
+import { PictureQueue } from './picture-queue.js';
 import { TuvaloError, toTuvaloError } from './protocol.js';
 import { ReplaySource } from './replay-source.js';
 
@@ -14,10 +15,6 @@ import { ReplaySource } from './replay-source.js';
  */
 
 const STATUS_INTERVAL_MS = 250;
-/** A hardware decoder stalls when a few of its pictures are open, so a blocked page may hold only these. */
-const MAX_PICTURES_IN_FLIGHT = 2;
-/** A page that takes no picture for this long is blocked. It then gets only the newest one, and decoding continues. */
-const PAGE_TIMEOUT_MS = 200;
 
 /** @type {Source | undefined} */
 let source;
@@ -27,18 +24,11 @@ let reportedState = '';
 let seekTimestamp;
 /** The page's clock has another origin, and `performance.timeOrigin` does not relate the two after a suspend. */
 const pageClock = new ClockEstimator();
-let inFlightCount = 0;
-/**
- * The pictures that wait for the page.
- * @type {{picture: VideoFrame, header: FrameHeader, events: TimedEvent[], queuedAt: number, seekTimestamp?: number}[]}
- */
-const pendingPictures = [];
+const pictureQueue = new PictureQueue(sendPicture);
 let eventTimeline = new EventTimeline();
-let isPageBlocked = false;
-let notifyPageReady = () => {};
 
 function sendOverdueEvents(hasEnded = false) {
-  if (pendingPictures.length > 0) return; // their events are earlier
+  if (pictureQueue.entries.length > 0) return; // their events are earlier
   const events = eventTimeline.takeOverdue(readClock(), { isLive: source instanceof LiveSource, hasEnded });
   if (events.length > 0) postMessage({ type: 'events', events, seekTimestamp });
 }
@@ -57,41 +47,19 @@ function sendStatus() {
   postMessage({ type: 'status', status, byteCount, sentAt: readClock() });
 }
 
-function sendPendingPicture() {
-  const pendingPicture = pendingPictures.shift();
-  if (!pendingPicture) return;
-  const { picture, events, header: { epoch, sequence, kind, display, capture_time: captureTime } } = pendingPicture;
+/** @param {{picture: VideoFrame, header: FrameHeader, events: TimedEvent[], seekTimestamp?: number}} entry */
+function sendPicture(entry) {
+  const { picture, events, header: { epoch, sequence, kind, display, capture_time: captureTime } } = entry;
   const sentAt = readClock();
   const capturedAt = pageClock.toServer(sentAt, captureTime);
-  inFlightCount++;
-  const fields = { epoch, sequence, kind, display, capturedAt, sentAt, events, seekTimestamp: pendingPicture.seekTimestamp };
+  const fields = { epoch, sequence, kind, display, capturedAt, sentAt, events, seekTimestamp: entry.seekTimestamp };
   postMessage({ type: 'picture', picture, ...fields }, { transfer: [picture] });
 }
 
-function discardOlderPictures() {
-  for (const { picture, events } of pendingPictures.splice(0, pendingPictures.length - 1).reverse()) {
-    picture.close();
-    pendingPictures[0].events.unshift(...events);
-  }
-}
-
-/** Lets the page draw every frame of a burst, such as the one after a failover. */
-async function waitForPage() {
-  while (pendingPictures.length > 0 && !isPageBlocked) {
-    isPageBlocked = await new Promise((resolve) => {
-      notifyPageReady = () => resolve(false);
-      setTimeout(resolve, PAGE_TIMEOUT_MS, true);
-    });
-  }
-  discardOlderPictures();
-}
-
-/** @param {VideoFrame} picture @param {FrameHeader} header */
-function presentPicture(picture, header) {
+/** @param {VideoFrame} picture @param {FrameHeader} header @param {number} [maxWaitMs] */
+function presentPicture(picture, header, maxWaitMs) {
   const events = eventTimeline.takeForPicture(readClock(), picture.timestamp);
-  pendingPictures.push({ picture, header, events, queuedAt: performance.now(), seekTimestamp });
-  if (isPageBlocked || performance.now() > pendingPictures[0].queuedAt + PAGE_TIMEOUT_MS) discardOlderPictures();
-  if (inFlightCount < MAX_PICTURES_IN_FLIGHT) sendPendingPicture();
+  pictureQueue.addEntry({ picture, header, events, seekTimestamp }, maxWaitMs);
   if (source?.getStatus().state !== reportedState) sendStatus();
 }
 
@@ -117,7 +85,7 @@ function fetchToken() {
 
 /** @param {TuvaloError} [error] */
 function finish(error) {
-  while (pendingPictures.length > 0) sendPendingPicture();
+  pictureQueue.flush();
   sendOverdueEvents(!error);
   sendStatus();
   postMessage({ type: 'finish', code: error?.code, message: error?.message, hasPassedLoss: source?.hasPassedLoss });
@@ -129,7 +97,8 @@ addEventListener('message', ({ data }) => {
       try {
         const SourceClass = data.options.replay ? ReplaySource : LiveSource;
         source = new SourceClass(data.options, {
-          fetchToken, presentPicture, addEvents, playAudio, waitForPage, finish,
+          fetchToken, presentPicture, addEvents, playAudio, finish,
+          waitForPage: () => pictureQueue.waitForPage(),
           discardAudio: () => postMessage({ type: 'discardAudio' }),
           countBytes: (size) => { byteCount += size; },
         });
@@ -145,16 +114,12 @@ addEventListener('message', ({ data }) => {
     case 'seek':
       seekTimestamp = data.timestamp;
       eventTimeline = new EventTimeline();
-      for (const pendingPicture of pendingPictures) pendingPicture.events = [];
+      for (const entry of pictureQueue.entries) entry.events = [];
       source?.seek?.(data.timestamp, data.hasPassedLoss);
       break;
     case 'ack':
       pageClock.addSample(data.sentAt, data.pageTime, readClock());
-      if (data.messageType !== 'picture') break;
-      inFlightCount--;
-      isPageBlocked = false;
-      sendPendingPicture();
-      notifyPageReady();
+      if (data.messageType === 'picture') pictureQueue.handleAck();
       break;
   }
 });

@@ -8,7 +8,7 @@ export const DRAW_LEAD_TIME = 16 * MILLISECOND;
 /** Nothing is scheduled later than this after its capture. The rest of MAX_FRAME_AGE is for the page and the display. */
 export const MAX_DELAY = MAX_FRAME_AGE - 100 * MILLISECOND;
 /** Headroom leaves this much of MAX_DELAY unused, because a busy page would make the pictures stale. */
-export const DELAY_RESERVE = 400 * MILLISECOND;
+const DELAY_RESERVE = 400 * MILLISECOND;
 /** A delay that exceeds MAX_DELAY by more than this is removed by skipping. */
 const MAX_EXCESS_DELAY = 50 * MILLISECOND;
 /** The highest need of this time counts. It spans several GOPs, whose keyframes arrive latest. */
@@ -75,17 +75,19 @@ export class PlayoutClock {
   }
 
   /**
-   * Adapts to a frame that arrives at `now`.
+   * Adapts to a frame that arrives at `now`, and returns its `neededTime` as far as that counts.
    * @param {number} now @param {number} timestamp
-   * @param {{neededTime: number, latestTime: number}} bounds of the time that suits `timestamp`.
+   * @param {{neededTime: number, latestTime: number, maxJitter?: number}} bounds of the time that suits `timestamp`.
+   *   A need counts only up to `maxJitter` above the lowest recent one.
    */
-  observeFrame(now, timestamp, { neededTime, latestTime }) {
+  observeFrame(now, timestamp, { neededTime, latestTime, maxJitter = Infinity }) {
     this.#startedAt = Math.min(this.#startedAt, now);
     this.#newestTimestamp = Math.max(this.#newestTimestamp, timestamp);
     // A young window is short, so that it soon forgets the slow start of the connection.
     const windowDuration = Math.min((now - this.#startedAt) / 2, WINDOW_DURATION);
-    this.#highestNeed.addValue(now, neededTime - timestamp, windowDuration);
     this.#lowestNeed.addValue(now, timestamp - neededTime, windowDuration);
+    const need = Math.min(neededTime - timestamp, maxJitter - this.#lowestNeed.value);
+    this.#highestNeed.addValue(now, need, windowDuration);
     this.#lowestLimit.addValue(now, timestamp - latestTime, MAX_FRAME_AGE);
     if (this.#segments.length === 0) {
       this.commitTimestamp(timestamp - 1);
@@ -93,6 +95,7 @@ export class PlayoutClock {
     }
     const offset = this.#getOffset(this.#committedTimestamp + 1);
     this.#startSegment(offset > this.#getLimit() + MAX_EXCESS_DELAY ? this.#getLimit() : offset);
+    return timestamp + need;
   }
 
   /** Stops playback for as long as `timestamp` needs to be due at `time`, as far as its age allows. @param {number} timestamp @param {number} time */
