@@ -31,7 +31,7 @@ import (
 // Defaults of Config.
 const (
 	defaultReserveMiB    = 1024
-	defaultRepairMiBs    = 64
+	defaultRepairMiBs    = 128 // a node of the peak saves 101 MiB/s
 	defaultScrubMiBs     = 16
 	defaultScrubInterval = 24 * time.Hour
 	defaultSweepInterval = 2 * time.Second
@@ -45,7 +45,7 @@ type Config struct {
 	RetentionAge  time.Duration `help:"Delete a match from the cluster this long after it ended (default: never)." placeholder:"DURATION"`
 	RetentionMiB  uint32        `name:"retention-mib" help:"Delete the oldest ended matches from the cluster while this node holds more MiB of frames (default: no limit)." placeholder:"N"`
 	ReserveMiB    uint32        `name:"reserve-mib" help:"Stop saving when the disk has fewer MiB free (default: 1024)." placeholder:"N"`
-	RepairMiBs    uint32        `name:"repair-mib-s" help:"Most MiB per second that repair copies to this node (default: 64)." placeholder:"N"`
+	RepairMiBs    uint32        `name:"repair-mib-s" help:"Most MiB per second that repair copies to this node (default: 128)." placeholder:"N"`
 	SweepInterval time.Duration `help:"Least pause between two comparisons of the live and incomplete matches with their peers (default: 2s)." placeholder:"DURATION"`
 	ScrubMiBs     uint32        `name:"scrub-mib-s" help:"Most MiB per second that checksum verification reads (default: 16)." placeholder:"N"`
 	ScrubInterval time.Duration `help:"Pause between two verifications of all checksums (default: 24h)." placeholder:"DURATION"`

@@ -28,6 +28,17 @@ type ComparisonQuery struct {
 	FirstShard int `json:"first_shard,omitempty"`
 	// Digests packs those digests of the records that name the node that are not 0.
 	Digests []byte `json:"digests,omitempty"`
+	// Total, if set, is their sum, and replaces 55 kB of Digests. The answer has NeedsDigests unless the node has that sum too.
+	Total *uint64 `json:"total,omitempty"`
+}
+
+// NewTotalQuery is NewComparisonQuery with Total.
+func NewTotalQuery(firstShard int, expected *ShardDigests) ComparisonQuery {
+	var total uint64
+	for _, digest := range expected[firstShard:] {
+		total += digest
+	}
+	return ComparisonQuery{FirstShard: firstShard, Total: &total}
 }
 
 // NewComparisonQuery returns the query for a node whose records should have the digests in expected.
@@ -55,7 +66,9 @@ func (q *ComparisonQuery) ParseDigests() (*ShardDigests, error) {
 
 // ComparisonPage covers the shards from the query's first until before EndShard.
 type ComparisonPage struct {
-	EndShard int `json:"end_shard"`
+	// NeedsDigests is the only field of the answer to a Total that differs.
+	NeedsDigests bool `json:"needs_digests,omitempty"`
+	EndShard     int  `json:"end_shard"`
 	// DifferingShards have other digests than the query, and are in order.
 	DifferingShards []int `json:"differing_shards,omitempty"`
 	// Copies has every copy in those shards, and the pending ones of the others.

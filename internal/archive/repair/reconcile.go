@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// workerCount is the number of matches that one round copies concurrently.
-	workerCount = 8
+	// workerCount is the number of matches that one round copies concurrently. Each waits for at least three commits.
+	workerCount = 32
 	// inFlightDelay lets a live match's frames that a peer has synced first arrive from
 	// the origin, so that they are not copied as well.
 	inFlightDelay = 100 * time.Millisecond

@@ -56,17 +56,15 @@ func (x *index) writeCheckpoint(frozen *table) error {
 		if err := errors.Join(err, writeJSON(batch, newSegmentKey(id), usage, nil)); err != nil {
 			return err
 		}
-		storedChange += usage.Size - old.Size
+		if storedChange += usage.Size - old.Size; deleted > 0 {
+			x.shrunkSegments[id] = true
+		}
 	}
 	if frozen.recordCount > 0 {
 		x.end = frozen.end
 	}
 	frozen.isIndexed.Store(true)
-	err := x.commitBatch(batch, storedChange)
-	if len(frozen.tombstones) > 0 {
-		x.isReclaimed.Store(false)
-	}
-	return err
+	return x.commitBatch(batch, storedChange)
 }
 
 // commitBatch requires the mutex.

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"maps"
 	"math"
 	"slices"
 
@@ -110,14 +111,31 @@ func (s *Store) Reclaim(ctx context.Context) error {
 	return errors.Join(s.rewriteSuspectSegments(ctx), s.removeRepairedSegments(ctx), s.compactDeletedFrames(ctx))
 }
 
-func (s *Store) compactDeletedFrames(ctx context.Context) error {
-	divisor := int64(2)
-	if errors.Is(s.CheckWritable(), ErrDiskFull) {
+// listCompactable reads all segments only after a start or an error, and on a full disk.
+func (s *Store) listCompactable() (segments []indexedSegment, err error) {
+	s.index.mutex.Lock()
+	shrunk := s.index.shrunkSegments
+	s.index.shrunkSegments = map[uint32]bool{}
+	s.index.mutex.Unlock()
+	divisor, isFull := int64(2), errors.Is(s.CheckWritable(), ErrDiskFull)
+	if isFull {
 		divisor = 16
-	} else if s.index.isReclaimed.Swap(true) {
-		return nil
 	}
-	segments, err := s.listSegments(func(usage segmentUsage) bool { return usage.DeletedBytes >= usage.Size/divisor })
+	isCompactable := func(usage segmentUsage) bool { return usage.DeletedBytes >= usage.Size/divisor }
+	if !s.index.isReclaimed.Swap(true) || isFull {
+		return s.listSegments(isCompactable)
+	}
+	for _, id := range slices.Sorted(maps.Keys(shrunk)) {
+		segment := indexedSegment{id: id}
+		if err = errors.Join(err, s.index.readJSON(newSegmentKey(id), &segment.segmentUsage)); isCompactable(segment.segmentUsage) {
+			segments = append(segments, segment)
+		}
+	}
+	return segments, err
+}
+
+func (s *Store) compactDeletedFrames(ctx context.Context) error {
+	segments, err := s.listCompactable()
 	// On a full disk, the segments with the least to copy make room for the others.
 	slices.SortStableFunc(segments, func(first, second indexedSegment) int {
 		return cmp.Compare(first.Size-first.DeletedBytes, second.Size-second.DeletedBytes)
@@ -146,10 +164,7 @@ func (s *Store) compactSegment(ctx context.Context, id uint32, shouldReread bool
 	if s.damaged[id] != nil && !shouldReread {
 		return nil
 	}
-	s.index.mutex.Lock()
-	mayBeOpen := id >= s.index.end.Segment
-	s.index.mutex.Unlock()
-	if mayBeOpen {
+	if id >= s.index.getEnd().Segment { // it may be open
 		if err := s.rotateSegment(ctx); err != nil {
 			return err
 		}

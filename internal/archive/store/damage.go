@@ -3,11 +3,8 @@ package store
 import (
 	"cmp"
 	"context"
-	"math/rand/v2"
 	"slices"
 	"sync"
-
-	"golang.org/x/time/rate"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
@@ -18,35 +15,6 @@ import (
 // A damaged segment is quarantined: its valid records are copied to the end of the log, and
 // the others are forgotten, so that repair fetches them. The file stays until repair has,
 // because a read error can be temporary and the file may hold the last copy.
-
-// Scrub verifies the checksums of all segments, at most bytesPerSecond. It quarantines
-// the damaged ones, and recovers forgotten frames that are readable again.
-func (s *Store) Scrub(ctx context.Context, bytesPerSecond rate.Limit) error {
-	if err := s.awaitCheckpoint(ctx); err != nil {
-		return err
-	}
-	limiter := rate.NewLimiter(bytesPerSecond, record.MaxSize)
-	segments, firstError := s.listSegments(func(segmentUsage) bool { return true })
-	// In random order, a node that restarts before a scrub ends still covers every segment over time.
-	for _, index := range rand.Perm(len(segments)) {
-		segment, getSummary, hasForgottenFrame := segments[index], s.newSummaryCache(), false
-		result, err := s.segments.scanSegment(segment.id, 0, func(found *record.Record, offset int64) error {
-			summary, err := getSummary(found.Match)
-			if err == nil && offset < segment.Size && found.Type == record.TypeFrame && !summary.Contains(found) {
-				hasForgottenFrame = true
-			}
-			return cmp.Or(err, limiter.WaitN(ctx, found.Size()))
-		})
-		if isDataLoss(err) || err == nil && (result.isDamaged || result.end < segment.Size || hasForgottenFrame) {
-			err = s.compactSegment(ctx, segment.id, true)
-		}
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		firstError = cmp.Or(firstError, err)
-	}
-	return firstError
-}
 
 // listRemainingFrames returns the frames of block whose newest copy is in the block's segment.
 func (s *Store) listRemainingFrames(block matchBlock) (remaining []location, err error) {

@@ -32,6 +32,7 @@ const (
 	prefixKeyframe   = 'k' // match, epoch u32, timestamp u64 -> sequence u32, indexed_at i64 (optional)
 	prefixSummary    = 'm' // match -> record.Summary
 	prefixSamples    = 'p' // match, epoch u32, block u32 -> record.SampleList
+	prefixScrub      = 'r' // -> scrubProgress
 	prefixSegment    = 's' // segment u32 -> segmentUsage
 	prefixTrust      = 't' // match -> legacyTrust
 	prefixPending    = 'u' // as prefixCopy, for the pending ones
@@ -85,8 +86,16 @@ type index struct {
 	end         position
 	batchCount  uint64
 	storedBytes atomic.Int64
-	// isReclaimed is true if nothing was deleted since Reclaim last succeeded.
+	// shrunkSegments holds those in which checkpoints have deleted frames since Reclaim last ran. It is guarded by mutex.
+	shrunkSegments map[uint32]bool
+	// isReclaimed is true if Reclaim has compacted all other segments that need it.
 	isReclaimed atomic.Bool
+}
+
+func (x *index) getEnd() position {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return x.end
 }
 
 // errCorruptIndex marks the errors after which the index is rebuilt.
@@ -114,7 +123,7 @@ func openIndex(fileSystem vfs.FS, directory string, logger *slog.Logger, waitFor
 			return nil, err
 		}
 	}
-	x := &index{}
+	x := &index{shrunkSegments: map[uint32]bool{}}
 	var cancel context.CancelCauseFunc
 	x.health, cancel = context.WithCancelCause(context.Background())
 	x.fail = func(cause error) {

@@ -214,7 +214,7 @@ func (s *Store) CompareCopies(query nodeapi.ComparisonQuery) (nodeapi.Comparison
 	if err != nil {
 		return nodeapi.ComparisonPage{}, err
 	}
-	page, recent := s.compareDigests(query.FirstShard, expected)
+	page, recent := s.compareDigests(query, expected)
 	for _, shard := range page.DifferingShards {
 		err = errors.Join(err, s.index.visitCopyStates(newShardKey(prefixCopy, shard, ""), newShardKey(prefixCopy, shard+1, ""), func(state nodeapi.CopyState) {
 			if _, isRecent := recent[state.Match]; !isRecent {
@@ -231,11 +231,21 @@ func (s *Store) CompareCopies(query nodeapi.ComparisonQuery) (nodeapi.Comparison
 }
 
 // compareDigests returns a page without the copies of its differing shards, and those of them that are in the tables.
-func (s *Store) compareDigests(firstShard int, expected *nodeapi.ShardDigests) (page nodeapi.ComparisonPage, recent map[cluster.MatchKey]nodeapi.CopyState) {
+func (s *Store) compareDigests(
+	query nodeapi.ComparisonQuery, expected *nodeapi.ShardDigests,
+) (page nodeapi.ComparisonPage, recent map[cluster.MatchKey]nodeapi.CopyState) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.refreshInventory()
-	recent, shard := map[cluster.MatchKey]nodeapi.CopyState{}, firstShard
+	if query.Total != nil {
+		for shard := range expected {
+			expected[shard] = s.inventory.sums[shard].Digest
+		}
+		if *nodeapi.NewTotalQuery(query.FirstShard, expected).Total != *query.Total {
+			return nodeapi.ComparisonPage{NeedsDigests: true}, nil
+		}
+	}
+	recent, shard := map[cluster.MatchKey]nodeapi.CopyState{}, query.FirstShard
 	for copyCount := 0; shard < cluster.ShardCount && copyCount < maxComparedCopyCount; shard++ {
 		sum, pending := &s.inventory.sums[shard], s.inventory.pending[shard]
 		if sum.Digest != expected[shard] {

@@ -44,6 +44,18 @@ func (s *testStore) requireInventory(expected *nodeapi.ShardDigests) nodeapi.Com
 	if listed := testenv.Must(s.ListTombstones("", len(summaries)+1))(s.t); !reflect.DeepEqual(pages[0], pages[1]) || !slices.Equal(listed, tombstones) {
 		s.t.Fatalf("page = %+v, expected %+v; tombstones = %v, expected %v", pages[0], pages[1], listed, tombstones)
 	}
+	var own nodeapi.ShardDigests
+	for key, summary := range summaries {
+		if summary.Record != nil {
+			own[key.GetShard()] += summary.Record.ComputeFingerprint()
+		}
+	}
+	for _, digests := range []*nodeapi.ShardDigests{expected, &own} {
+		page := testenv.Must(s.CompareCopies(nodeapi.NewTotalQuery(0, digests)))(s.t)
+		if page.NeedsDigests != (*digests != own) || !page.NeedsDigests && len(page.Copies) != len(s.listPendingMatches()) {
+			s.t.Fatalf("the answer to a total is %+v; the digests are equal: %t", page, *digests == own)
+		}
+	}
 	return pages[0]
 }
 

@@ -57,7 +57,7 @@ func (c *Catalog) runReconciliation(ctx context.Context) (readCount int, err err
 		}
 		c.mutex.Unlock()
 	}
-	return r.readCount, errors.Join(err, nodeErrors, c.forgetDeletedMatches(ctx, snapshot.ListDeleted()))
+	return r.readCount + len(r.differences), errors.Join(err, nodeErrors, c.forgetDeletedMatches(ctx, snapshot.ListDeleted()))
 }
 
 // compareNode reads the pending copies of node, unless it has not answered the survey.
@@ -66,7 +66,15 @@ func (r *reconciliation) compareNode(ctx context.Context, node string) error {
 	if result == nil {
 		return nil
 	}
-	for keys := range slices.Chunk(slices.Collect(maps.Keys(result.Pending)), nodeapi.MaxBatchSize) {
+	var recorded []cluster.MatchKey
+	for key := range result.Pending {
+		if key.IsScheduleKey() || r.FindKey(key) != nil {
+			recorded = append(recorded, key)
+		} else {
+			r.differences[key] = true // so that a rebuild does not read every copy twice
+		}
+	}
+	for keys := range slices.Chunk(recorded, nodeapi.MaxBatchSize) {
 		replicas, err := r.Nodes.ListReplicas(ctx, node, keys)
 		if r.readCount += len(keys); err != nil {
 			return err

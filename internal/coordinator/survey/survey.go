@@ -36,7 +36,10 @@ type NodeResult struct {
 func (r *NodeResult) AddPage(
 	ctx context.Context, client Client, snapshot *matchindex.Snapshot, node string, firstShard, limit int,
 ) (endShard int, err error) {
-	page, err := client.CompareCopies(ctx, node, nodeapi.NewComparisonQuery(firstShard, snapshot.GetDigests(node)))
+	page, err := client.CompareCopies(ctx, node, nodeapi.NewTotalQuery(firstShard, snapshot.GetDigests(node)))
+	if err == nil && page.NeedsDigests {
+		page, err = client.CompareCopies(ctx, node, nodeapi.NewComparisonQuery(firstShard, snapshot.GetDigests(node)))
+	}
 	if err != nil {
 		return 0, err
 	} else if page.EndShard <= firstShard || page.EndShard > cluster.ShardCount {

@@ -26,11 +26,11 @@ func NewSettledMatch(id string, endedAt time.Time, frameCount uint32, archives .
 	return match, append(records, end, record.NewMatch(&match))
 }
 
-// CompareCopies answers query in one page, for a node that holds summaries and no checksums.
+// CompareCopies answers query in one page and only by its Digests, for a node that holds summaries and no checksums.
 func CompareCopies(node string, summaries map[cluster.MatchKey]record.Summary, query nodeapi.ComparisonQuery) (nodeapi.ComparisonPage, error) {
 	differences, err := query.ParseDigests()
-	if err != nil {
-		return nodeapi.ComparisonPage{}, err
+	if err != nil || query.Total != nil {
+		return nodeapi.ComparisonPage{NeedsDigests: true}, err
 	}
 	var states []nodeapi.CopyState
 	for key, summary := range summaries {
