@@ -10,3 +10,6 @@ The log has no measure of CPU, so the lack of it is inferred.
 Every test keeps its limits, workload and seeds.
 
 **Cost.** CI takes an estimated three minutes longer.
+
+**On a host that withheld up to 59% of the CPU time,** the race pass of the end-to-end tests still passed. With other load on top, three unit tests failed because a node did not answer within the product's timeout:
+`TestDestructiveRequestWithoutARevisionIsRefused`, `TestFindEndedMatchesNeedsOneNodeAndFencesNothing` and `TestIsolatedOriginCountsNoVoteOfAReplacedProcess`. The last read a passing state once, and now waits for the same message.

@@ -218,9 +218,14 @@ func (c *testCluster) waitForRepair(match string, last uint32, ids ...string) {
 
 func (c *testCluster) waitForQuorumError(expected string) {
 	c.t.Helper()
-	testenv.WaitUntil(c.t, testTimeout, func() error {
-		if actual := fmt.Sprint(c.replicator.CheckQuorum(nodeIDs)); !strings.Contains(actual, expected) {
-			return errors.New("CheckQuorum returned " + actual)
+	waitForErrorContaining(c.t, func() error { return c.replicator.CheckQuorum(nodeIDs) }, expected)
+}
+
+func waitForErrorContaining(t testing.TB, check func() error, expected string) {
+	t.Helper()
+	testenv.WaitUntil(t, testTimeout, func() error {
+		if actual := fmt.Sprint(check()); !strings.Contains(actual, expected) {
+			return fmt.Errorf("error = %s, expected it to contain %q", actual, expected)
 		}
 		return nil
 	})

@@ -39,7 +39,7 @@ func TestIsolatedOriginCountsNoVoteOfAReplacedProcess(t *testing.T) {
 				w, expected = c.openWriter(w.assignment, 10), "[]"
 			}
 			w.appendFrames(11, 20).requireUnchangedState(expected)
-			testenv.RequireErrorContains(t, w.CheckQuorum(), "a: votes once a coordinator has opened a ledger for its process")
+			waitForErrorContaining(t, w.CheckQuorum, "a: votes once a coordinator has opened a ledger for its process")
 		})
 	}
 }
