@@ -3,6 +3,7 @@ package rawsocket_test
 import (
 	"os"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -29,14 +30,16 @@ func TestYieldLetsAWaitingReaderRun(t *testing.T) {
 		}
 	}()
 	const writeCount, maxYieldsPerWrite = 100, 10
-	yieldCount := 0
+	yieldCounts := make([]int, writeCount)
 	for written := range int64(writeCount) {
 		testenv.Must(writer.Write([]byte{0}))(t)
-		for ; readCount.Load() <= written; yieldCount++ {
+		for ; readCount.Load() <= written; yieldCounts[written]++ {
 			yielder.Yield()
 		}
 	}
-	if yieldCount > writeCount*maxYieldsPerWrite {
-		t.Errorf("%d reads took %d yields; expected at most %d each", writeCount, yieldCount, maxYieldsPerWrite)
+	// A read takes any number of yields if the kernel preempts its thread.
+	slices.Sort(yieldCounts)
+	if p90 := yieldCounts[writeCount*9/10]; p90 > maxYieldsPerWrite {
+		t.Errorf("the p90 of the yields per read is %d; expected at most %d", p90, maxYieldsPerWrite)
 	}
 }
