@@ -1,37 +1,46 @@
-// Publishes a delayed match from a canvas, watches it while nodes fail, replays it, and posts what went wrong.
+// Follows docs/final.md with two matches: "final" from a canvas game, and "obs" from ffmpeg. It watches both
+// while nodes fail, and posts what went wrong.
 
 const DELAY_MS = 2000;
 
-const { coordinator, publishToken, watchToken } = Object.fromEntries(new URLSearchParams(location.search));
+const { coordinator, publishToken, watchToken, casterToken, bannedToken } = Object.fromEntries(new URLSearchParams(location.search));
 const problems = [];
-const player = document.createElement('tuvalo-player');
+const [player, caster, obsPlayer] = [0, 1, 2].map(() => document.createElement('tuvalo-player'));
 /** No later than the capture of timestamp 0. */
 let startedAtMs;
 let finishedAtMs;
+let drawnAtMs;
+let lastCaptureSeconds = Infinity;
 let scoreCount = 0;
 /** What the player has emitted since its start or seek. */
 let shown = { score: [], teams: [], pictureTimes: [] };
 
 const waitUntil = (isMet) => new Promise((resolve, reject) => {
   const timer = setInterval(() => {
-    if (player.error) reject(player.error);
-    if (!isMet()) return;
+    const error = player.error ?? caster.error ?? obsPlayer.error;
+    if (isMet()) resolve();
+    else if (error) reject(error);
+    else return;
     clearInterval(timer);
-    resolve();
   }, 20);
 });
 
-/** Waits until the player shows a picture that was captured after this call. */
+const post = (path) => fetch(path, { method: 'POST' });
+
+/** Waits until the spectators show pictures that were captured after this call. */
 function waitForRelease() {
   const seconds = (performance.now() - startedAtMs) / 1000;
-  return waitUntil(() => player.currentTime > seconds);
+  const obsSeconds = obsPlayer.currentTime + DELAY_MS / 1000 + 0.5;
+  return waitUntil(() => player.currentTime > seconds && obsPlayer.currentTime > obsSeconds);
 }
 
 async function startGame() {
   const { CanvasPublisher, startFrameTimer } = await import(`${coordinator}/publisher.js`);
   const picture = new OffscreenCanvas(160, 96).getContext('2d');
+  const tone = new OscillatorNode(new AudioContext());
+  tone.start();
   const publisher = new CanvasPublisher(picture.canvas, {
-    match: 'final', token: publishToken, delayMs: DELAY_MS, bitrateKbps: 200, keyframeIntervalMs: 1000,
+    match: 'final', token: publishToken, delayMs: DELAY_MS, bitrateKbps: 200, keyframeIntervalMs: 1000, audio: tone,
   });
   await publisher.start();
   publisher.sendEvent('teams', 'rød, blå');
@@ -41,30 +50,47 @@ async function startGame() {
     picture.fillRect(0, 0, 160, 96);
     if (tickCount++ % 10 === 0) publisher.sendEvent('score', String(scoreCount++));
     const capturedAtMs = performance.now();
-    if (publisher.captureFrame()) startedAtMs ??= capturedAtMs;
+    if (!publisher.captureFrame()) return;
+    startedAtMs ??= capturedAtMs;
+    lastCaptureSeconds = (capturedAtMs - startedAtMs) / 1000;
   });
   return { publisher, stopTimer };
 }
 
-async function startPlayer() {
-  await import(`${coordinator}/player.js`);
+function embedPlayer(element, match, token) {
+  element.setAttribute('match', match);
+  element.setAttribute('token', token);
+  document.body.append(element);
+}
+
+async function startOBS() {
+  embedPlayer(obsPlayer, 'obs', bannedToken);
+  await waitUntil(() => obsPlayer.state === 'scheduled');
+  const requestedAtMs = performance.now();
+  obsPlayer.addEventListener('frame', () => {
+    if (performance.now() < requestedAtMs + DELAY_MS) problems.push('a picture from OBS was drawn before its release');
+  });
+  await post('/start-obs');
+}
+
+function startSpectator() {
   player.addEventListener('frame', ({ detail: { picture } }) => {
     shown.pictureTimes.push(picture.timestamp / 1e6);
+    drawnAtMs = performance.now();
     const ageMs = performance.now() - startedAtMs - picture.timestamp / 1000;
     if (ageMs < DELAY_MS) problems.push(`the picture at ${picture.timestamp} was drawn ${ageMs} ms after its capture`);
   });
   player.addEventListener('timedevent', ({ detail: { key, data, seconds } }) => {
     const [current = -1, previous = -1] = shown.pictureTimes.slice(-2).reverse();
-    // The first of a key may be a repeat, and the last may follow every picture.
-    const isWithPicture = previous < seconds && (seconds <= current || Number(data) === scoreCount - 1);
-    if (shown[key].push(data) > 1 && !isWithPicture) problems.push(`${key} ${data} at ${seconds} came with ${current}, after ${previous}`);
+    // The first of a key may be a repeat. Others have no picture after a freeze of 2 s, or after the last one.
+    const frozenMs = performance.now() - drawnAtMs;
+    const isWithPicture = previous < seconds && (seconds <= current || frozenMs > 1500 || seconds > lastCaptureSeconds - 0.1);
+    if (shown[key].push(data) > 1 && !isWithPicture) problems.push(`${key} ${data} at ${seconds} came ${frozenMs} ms after ${previous} and ${current}`);
   });
   player.addEventListener('ended', () => {
     if (!(performance.now() >= finishedAtMs + DELAY_MS)) problems.push('the end was shown before its release');
   });
-  player.setAttribute('match', 'final');
-  player.setAttribute('token', watchToken);
-  document.body.append(player);
+  embedPlayer(player, 'final', watchToken);
 }
 
 /** Waits for the end. The player must have emitted the teams once, and each score from its first picture on. */
@@ -78,13 +104,21 @@ async function checkEvents(name, maxCount) {
 }
 
 async function runFinal() {
+  await import(`${coordinator}/player.js`);
+  await startOBS();
   const { publisher, stopTimer } = await startGame();
-  await startPlayer();
-  await waitUntil(() => player.state === 'playing');
+  startSpectator();
+  embedPlayer(caster, 'final', casterToken);
+  await waitUntil(() => [player, caster, obsPlayer].every(({ state, audioState }) => state === 'playing' && audioState !== 'none'));
   for (const getNode of [() => publisher.statistics.origin, () => player.statistics.relay, () => 'archive-0']) {
-    await fetch(`/kill/${getNode()}`, { method: 'POST' });
+    await post(`/kill/${getNode()}`);
     await waitForRelease();
   }
+  await waitUntil(() => caster.currentTime > player.currentTime + DELAY_MS / 2000);
+  await post('/ban');
+  await waitUntil(() => obsPlayer.error?.code === 'revoked');
+  obsPlayer.remove();
+  await post('/stop-obs');
   stopTimer();
   finishedAtMs = performance.now();
   await publisher.finish();
