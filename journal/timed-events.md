@@ -22,3 +22,6 @@ Their rate limit bounds what they add to a queue.
 
 **In a replay** they are boxes after the segment's data, which the relay's cached copy always has and a request gets with `tracks=events`. A resource of its own would
 have doubled the player's requests, also in matches without events.
+
+**Measured.** In one run of `scenarios/spectator_delay.yaml`, with five small events per second and faults of every role, 200 fast viewers missed none of 63,400 events.
+100 phones, which got 16 of 30 pictures per second, missed none of 30,871. Events at the limits of size and rate, and their cost in a relay's CPU, were not measured.

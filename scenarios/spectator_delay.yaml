@@ -6,7 +6,7 @@ warmup: 15s
 tls: true
 cluster: {coordinators: 3, origins: 2, relays: 3, archives: 3, relay_cores: 1}
 matches:
-  - {name: final, count: 2, audio_kbps: 48, delay: 10s, scheduled: true, start_at: 2s}
+  - {name: final, count: 2, audio_kbps: 48, events: true, delay: 10s, scheduled: true, start_at: 2s}
   - {name: unstable, count: 2, delay: 5s}
 links:
   broadband: {rate_kbps: [50000, 150000], rtt_ms: [10, 50], queue_ms: 50}
@@ -32,4 +32,5 @@ faults:
 expect:
   viewer_groups.fast.frames_missed: {max: 0}
   viewer_groups.fast.freeze_max_ms: {max: 1500}
+  viewer_groups.fast.events_missed: {max: 0}
   match_groups.final.saved_ratio: {min: 1}

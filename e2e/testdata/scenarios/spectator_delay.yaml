@@ -6,7 +6,7 @@ links:
   broadband: {rate_kbps: 20000, rtt_ms: [10, 50], queue_ms: 50}
   phone: {rate_kbps: [200, 280], rtt_ms: [60, 160], queue_ms: 800}
 matches:
-  - {name: final, count: 1, bitrate_kbps: 300, audio_kbps: 32, delay: 3s, scheduled: true, start_at: 1s}
+  - {name: final, count: 1, bitrate_kbps: 300, audio_kbps: 32, events: true, delay: 3s, scheduled: true, start_at: 1s}
   - {name: heat, count: 1, bitrate_kbps: 300, delay: 2s}
 viewers:
   - {name: fast, count: 8, matches: final, link: broadband, initial_relay: all}
@@ -21,4 +21,6 @@ faults:
 expect:
   viewer_groups.fast.frames_missed: {max: 0}
   viewer_groups.fast.frames_received: {min: 3000}
+  viewer_groups.fast.events_expected: {min: 400}
+  viewer_groups.fast.events_missed: {max: 0}
   match_groups.final.saved_ratio: {min: 1}

@@ -234,6 +234,12 @@ func (e *Encoder) Encode(captureTime time.Duration) Frame {
 	return frame
 }
 
+// ReserveFrameID returns the next identifier, for a frame of another source.
+func (e *Encoder) ReserveFrameID() protocol.FrameID {
+	e.previousID.Sequence++
+	return e.previousID
+}
+
 func (e *Encoder) encodePicture(frame *Frame) {
 	index := e.pictureCount
 	periodic := index%e.gopLength == 0

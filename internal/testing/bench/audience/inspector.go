@@ -25,6 +25,9 @@ func (i *frameInspector) inspectChunk(message []byte) (receipt checker.Receipt, 
 	if err != nil {
 		return checker.Receipt{Defect: "is a malformed chunk: " + err.Error()}, true
 	}
+	if chunk.Kind == protocol.EventFrame {
+		return checker.InspectEvent(&chunk), true
+	}
 	if !chunk.Kind.IsVideo() { // it may come between the chunks of the frame in progress
 		audio := frameInspector{matchHash: i.matchHash}
 		return audio.addChunk(&chunk)

@@ -94,7 +94,7 @@ func newViewer(l *loop, plan *population.Viewer) *viewer {
 	}
 	v.session = subscription.New(subscription.Config{
 		Timing: subscription.ViewerTiming, Seed: plan.Seed, Waits: plan.Match.Group.Scheduled,
-		Audio:                   plan.Match.Group.AudioKbps > 0,
+		Audio: plan.Match.Group.AudioKbps > 0, Events: plan.Match.Group.Events,
 		ResetDecoderOnReconnect: plan.Group.Behavior == scenario.BehaviorNoResume,
 	}, v, v)
 	return v

@@ -6,8 +6,8 @@ import (
 	"tuvalo.example/spectator/internal/testing/bench/population"
 )
 
-// audioPresentation counts the presented audio frames that were captured from start until the loss horizon.
-type audioPresentation struct {
+// trackPresentation counts the presented audio frames, or the events, that were captured from start until the loss horizon.
+type trackPresentation struct {
 	hasStart bool
 	start    time.Duration
 	count    int
@@ -20,12 +20,12 @@ func (r *Recorder) recordAudio(receipt *Receipt) {
 		r.checkStaleArrival(receipt)
 	}
 	if receipt.Presented {
-		r.countAudioFrame(receipt.CapturedAt)
+		r.countFrame(&r.audio, receipt.CapturedAt)
 	}
 }
 
-func (r *Recorder) countAudioFrame(capturedAt time.Duration) {
-	if a := &r.audio; !a.hasStart {
+func (r *Recorder) countFrame(a *trackPresentation, capturedAt time.Duration) {
+	if !a.hasStart {
 		a.earlyTimes = append(a.earlyTimes, capturedAt)
 	} else if a.start <= capturedAt && capturedAt < getLossHorizon(r.viewer) {
 		a.count++
@@ -34,10 +34,12 @@ func (r *Recorder) countAudioFrame(capturedAt time.Duration) {
 
 // startAudioCount rounds start up to a whole millisecond, so that exact and truncated capture times compare with it alike.
 func (r *Recorder) startAudioCount(start time.Duration) {
-	earlyTimes := r.audio.earlyTimes
-	r.audio = audioPresentation{hasStart: true, start: start.Truncate(time.Millisecond) + time.Millisecond}
-	for _, capturedAt := range earlyTimes {
-		r.countAudioFrame(capturedAt)
+	for _, track := range []*trackPresentation{&r.audio, &r.events} {
+		earlyTimes := track.earlyTimes
+		*track = trackPresentation{hasStart: true, start: start.Truncate(time.Millisecond) + time.Millisecond}
+		for _, capturedAt := range earlyTimes {
+			r.countFrame(track, capturedAt)
+		}
 	}
 }
 

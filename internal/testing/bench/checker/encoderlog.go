@@ -19,7 +19,7 @@ func UpdateHash(hash uint32, data []byte) uint32 { return crc32.Update(hash, crc
 // Frame describes a frame as an encoder produced it, or as a viewer received it.
 type Frame struct {
 	protocol.FrameID
-	// Reference is the sequence of the referenced frame, or 0 in a keyframe.
+	// Reference is the sequence of the referenced frame, or 0 in a keyframe. In an event it is the PreviousSequence.
 	Reference   uint32
 	Kind        protocol.FrameKind
 	Timestamp   time.Duration
@@ -74,8 +74,13 @@ func (l *MatchLog) AddReplayed(frame *protocol.Frame) {
 
 // DescribeFrame returns the log entry of a frame captured at run time capturedAt.
 func DescribeFrame(header *protocol.FrameHeader, payload []byte, capturedAt time.Duration) Frame {
+	reference := header.Reference
+	if header.Kind == protocol.EventFrame {
+		event, _ := protocol.ParseEvent(&protocol.Frame{FrameHeader: *header, Payload: payload}) // the hash shows any damage
+		reference = event.PreviousSequence
+	}
 	return Frame{
-		FrameID: header.FrameID, Reference: header.Reference, Kind: header.Kind, Timestamp: header.Timestamp,
+		FrameID: header.FrameID, Reference: reference, Kind: header.Kind, Timestamp: header.Timestamp,
 		CapturedAt: capturedAt, Size: uint32(len(payload)), PayloadHash: HashPayload(payload),
 	}
 }

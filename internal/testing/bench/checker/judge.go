@@ -110,6 +110,7 @@ func (j *judge) judgeViewers() {
 		match.viewers = append(match.viewers, viewer)
 		j.checkLoss(match, viewer, record)
 		j.countAudio(match, viewer, record)
+		j.countEvents(match, viewer, record)
 		if viewer.IsSampled() {
 			samples = append(samples, efficiencySample{viewer: viewer, record: record})
 		}
@@ -203,7 +204,7 @@ func (j *judge) reportMatchGroups() {
 			if match.Group.Name != group.Name {
 				continue
 			}
-			report.FramesEncoded += len(match.captureTimes) + len(match.audioCaptureTimes)
+			report.FramesEncoded += len(match.captureTimes) + len(match.audioCaptureTimes) + len(match.eventCaptureTimes)
 			report.FramesSaved += match.summary.SavedCount
 			report.FramesReplayed += match.summary.ReplayedCount
 			report.ExtraKeyframes += match.summary.ExtraKeyframeCount

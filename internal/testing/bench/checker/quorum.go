@@ -47,7 +47,7 @@ func (j *judge) listReplicaSets(summary *MatchSummary) (sets []replicaSet) {
 func (j *judge) checkQuorum(match *timeline) {
 	sets := j.listReplicaSets(match.summary)
 	for _, epoch := range match.summary.Epochs {
-		for _, track := range []*TrackSummary{&epoch.TrackSummary, &epoch.Audio} {
+		for _, track := range []*TrackSummary{&epoch.TrackSummary, &epoch.Audio, &epoch.Events} {
 			for index, capturedAt := range track.appendCaptureTimes(nil) {
 				delay := track.SaveDelays[index]
 				saving := interval{capturedAt, capturedAt + time.Duration(delay)*saveDelayUnit}

@@ -52,15 +52,15 @@ type Recorder struct {
 	isFast        bool
 	relayCounters *RelayCounters // of the current relay; nil unless isFast
 
-	connection              Connection
-	hasAnswer               bool
-	isConnected             bool
-	hasNewConnection        bool // since the last frame presented
-	previous, previousAudio Frame
-	highestEpoch            uint32
-	references              [referenceHistory]protocol.FrameID // newest first
+	connection                             Connection
+	hasAnswer                              bool
+	isConnected                            bool
+	hasNewConnection                       bool // since the last frame presented
+	previous, previousAudio, previousEvent Frame
+	highestEpoch                           uint32
+	references                             [referenceHistory]protocol.FrameID // newest first
 	presentation
-	audio audioPresentation
+	audio, events trackPresentation
 }
 
 // presentation describes the frames that a viewer has presented since its admission.
@@ -133,7 +133,7 @@ func (r *Recorder) RecordShed(now time.Duration) {
 	if record := &r.record; record.isAdmitted() && now-record.getAdmissionTime() <= admissionPeriod {
 		record.RevokedCount = len(record.Connections)
 		record.First, record.PresentedCount, record.Gaps, r.presentation = protocol.FrameID{}, 0, nil, presentation{}
-		r.audio = audioPresentation{}
+		r.audio, r.events = trackPresentation{}, trackPresentation{}
 	}
 }
 
@@ -142,8 +142,7 @@ func (r *Recorder) RecordDecoderReset() { clear(r.references[:]) }
 
 // RecordFrame checks and counts one receipt.
 func (r *Recorder) RecordFrame(receipt *Receipt) {
-	isAudio := receipt.Kind == protocol.Audio
-	if r.counters.BytesReceived += int64(receipt.Size); !isAudio {
+	if r.counters.BytesReceived += int64(receipt.Size); receipt.Kind.IsVideo() {
 		if r.counters.FramesReceived++; receipt.IsFromOtherSite {
 			r.counters.OtherSiteFrames++
 		}
@@ -160,8 +159,12 @@ func (r *Recorder) RecordFrame(receipt *Receipt) {
 			r.addViolation(Early, receipt, "arrived before its release")
 		}
 	}
+	if receipt.Kind == protocol.EventFrame {
+		r.recordEvent(receipt)
+		return
+	}
 	r.checkStructure(receipt)
-	if isAudio {
+	if receipt.Kind == protocol.Audio {
 		r.recordAudio(receipt)
 		return
 	}
@@ -241,10 +244,11 @@ func (r *Recorder) recordPresentation(receipt *Receipt) {
 	}
 }
 
-// followsLastPresented reports whether the encoder emitted no picture between the two. Audio takes
+// followsLastPresented reports whether the encoder emitted no picture between the two. Other tracks take
 // the sequences in between, so a match that has any is judged by its constant frame rate.
 func (r *Recorder) followsLastPresented(receipt *Receipt) bool {
-	isNextPicture := r.viewer.Match.Group.AudioKbps > 0 && receipt.Timestamp-r.lastTimestamp < synthetic.GetFrameTime(2)-time.Millisecond
+	group := r.viewer.Match.Group
+	isNextPicture := (group.AudioKbps > 0 || group.Events) && receipt.Timestamp-r.lastTimestamp < synthetic.GetFrameTime(2)-time.Millisecond
 	return receipt.Epoch == r.lastPresented.Epoch && (receipt.Sequence == r.lastPresented.Sequence+1 || isNextPicture)
 }
 
@@ -285,6 +289,7 @@ func (r *Recorder) Finish() {
 		r.startAudioCount(max(record.getAdmissionTime(), viewer.JoinAt) + firstFrameTimeout)
 	}
 	record.HasAudioStart, record.AudioStart, record.AudioPresentedCount = r.audio.hasStart, r.audio.start, r.audio.count
+	record.EventCount = r.events.count
 	switch {
 	case record.IsRefused:
 		r.counters.RefusedCount++

@@ -73,10 +73,10 @@ type ViewerRecord struct {
 	First protocol.FrameID
 	// PresentedCount covers frames captured until 2 s before the viewer left.
 	PresentedCount int
-	// AudioPresentedCount covers the audio frames captured from AudioStart until then.
-	AudioPresentedCount int
-	AudioStart          time.Duration
-	HasAudioStart       bool // false for a viewer that was never admitted
+	// AudioPresentedCount and EventCount cover those captured from AudioStart until then.
+	AudioPresentedCount, EventCount int
+	AudioStart                      time.Duration
+	HasAudioStart                   bool // false for a viewer that was never admitted
 	// Gaps lists the frames not presented after First. Only fast and sampled viewers have it.
 	Gaps []Gap
 	// LateReceipts are those that only a fault of the viewer's relay can excuse.

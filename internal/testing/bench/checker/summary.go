@@ -54,9 +54,10 @@ type EpochSummary struct {
 	Epoch uint32
 	// TrackSummary is the video.
 	TrackSummary
-	Audio TrackSummary
-	// IsAudio has one element per frame of any track, from sequence 1.
-	IsAudio []bool
+	// Events omits the repeats.
+	Audio, Events TrackSummary
+	// IsVideo has one element per frame of any track, from sequence 1.
+	IsVideo []bool
 	// Fingerprints holds the low 16 bits of the fingerprint of each of those frames, as two bytes.
 	Fingerprints []byte
 	// KeyframeIndexes has the index of each keyframe among the epoch's video frames.
@@ -134,20 +135,25 @@ func (s *Summarizer) Summarize(log *MatchLog) (MatchSummary, error) {
 
 func (s *Summarizer) appendFrames(summary *MatchSummary, frames []loggedFrame) error {
 	var epoch *EpochSummary
-	var previousVideoMs, previousAudioMs int64
+	var previousVideoMs, previousAudioMs, previousEventMs int64
 	for _, frame := range frames {
 		if epoch == nil || epoch.Epoch != frame.Epoch {
 			summary.Epochs = append(summary.Epochs, EpochSummary{Epoch: frame.Epoch})
-			epoch, previousVideoMs, previousAudioMs = &summary.Epochs[len(summary.Epochs)-1], 0, 0
+			epoch, previousVideoMs, previousAudioMs, previousEventMs = &summary.Epochs[len(summary.Epochs)-1], 0, 0, 0
 		}
-		if expected := len(epoch.IsAudio) + 1; int(frame.Sequence) != expected {
+		if expected := len(epoch.IsVideo) + 1; int(frame.Sequence) != expected {
 			return fmt.Errorf("encoder log of match %s lacks frame %d of epoch %d", summary.Match, expected, frame.Epoch)
 		}
 		fingerprint := frame.getFingerprint()
 		epoch.Fingerprints = append(epoch.Fingerprints, byte(fingerprint), byte(fingerprint>>8))
-		epoch.IsAudio = append(epoch.IsAudio, frame.Kind == protocol.Audio)
+		epoch.IsVideo = append(epoch.IsVideo, frame.Kind.IsVideo())
 		track, previousMs := &epoch.Audio, &previousAudioMs
-		if frame.Kind != protocol.Audio {
+		switch {
+		case frame.isRepeat():
+			continue
+		case frame.Kind == protocol.EventFrame:
+			track, previousMs = &epoch.Events, &previousEventMs
+		case frame.Kind.IsVideo():
 			track, previousMs = &epoch.TrackSummary, &previousVideoMs
 			summary.EncodedBytes += int64(frame.Size)
 			if frame.Kind == protocol.Keyframe {
@@ -189,6 +195,9 @@ func (m *MatchSummary) checkTimestamps(frames []loggedFrame) {
 	byTimestamp := make(map[trackTime]*loggedFrame, len(frames))
 	for index := range frames {
 		frame := &frames[index]
+		if frame.Kind == protocol.EventFrame {
+			continue // it has the timestamp of its picture
+		}
 		key := trackTime{frame.Kind == protocol.Audio, frame.Timestamp}
 		other := byTimestamp[key]
 		if index > 0 && frames[index-1].FrameID == frame.FrameID {
@@ -245,7 +254,7 @@ func (m *MatchSummary) checkSavedFrames(frames []loggedFrame) {
 	for index, frame := range frames {
 		reference, found := searchFrame(frames, protocol.FrameID{Epoch: frame.Epoch, Sequence: frame.Reference})
 		decodable[index] = frame.replayed && (frame.Reference == 0 || found && decodable[reference])
-		if frame.saved && !decodable[index] {
+		if frame.saved && !decodable[index] && !frame.isRepeat() {
 			m.addViolation(SavedFrameLost, frame.CapturedAt, "frame %v with reference %d was acknowledged at %v; itself replayed: %t",
 				frame.FrameID, frame.Reference, frame.savedAt, frame.replayed)
 		}

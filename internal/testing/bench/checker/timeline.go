@@ -23,6 +23,7 @@ type timeline struct {
 	summary           *MatchSummary
 	captureTimes      []time.Duration // truncated to milliseconds, plus the spectator delay
 	audioCaptureTimes []time.Duration // likewise
+	eventCaptureTimes []time.Duration // likewise
 	// videoCounts holds, by epoch and sequence, the number of the epoch's video frames up to that sequence.
 	videoCounts [][]int32
 	viewers     []*population.Viewer
@@ -41,15 +42,16 @@ func newTimeline(match *scenario.Match, summary *MatchSummary) *timeline {
 		}
 		t.captureTimes = epoch.appendCaptureTimes(t.captureTimes)
 		t.audioCaptureTimes = epoch.Audio.appendCaptureTimes(t.audioCaptureTimes)
-		counts := make([]int32, len(epoch.IsAudio)+1)
-		for index, isAudio := range epoch.IsAudio {
-			if counts[index+1] = counts[index]; !isAudio {
+		t.eventCaptureTimes = epoch.Events.appendCaptureTimes(t.eventCaptureTimes)
+		counts := make([]int32, len(epoch.IsVideo)+1)
+		for index, isVideo := range epoch.IsVideo {
+			if counts[index+1] = counts[index]; isVideo {
 				counts[index+1]++
 			}
 		}
 		t.videoCounts = append(t.videoCounts, counts)
 	}
-	for _, times := range [][]time.Duration{t.captureTimes, t.audioCaptureTimes} {
+	for _, times := range [][]time.Duration{t.captureTimes, t.audioCaptureTimes, t.eventCaptureTimes} {
 		for index := range times {
 			times[index] += match.Group.Delay
 		}
@@ -63,7 +65,7 @@ func (t *timeline) countThrough(id protocol.FrameID) (count int) {
 		if epoch.Epoch < id.Epoch {
 			count += len(epoch.CaptureDeltasMs)
 		} else if epoch.Epoch == id.Epoch {
-			count += int(t.videoCounts[index][min(int(id.Sequence), len(epoch.IsAudio))])
+			count += int(t.videoCounts[index][min(int(id.Sequence), len(epoch.IsVideo))])
 		}
 	}
 	return count

@@ -48,6 +48,8 @@ type ViewerGroupReport struct {
 	AudioMissedRatio    float64 `json:"audio_missed_ratio"`
 	AudioFramesExpected int     `json:"audio_frames_expected"`
 	AudioFramesMissed   int     `json:"audio_frames_missed"`
+	EventsExpected      int     `json:"events_expected"`
+	EventsMissed        int     `json:"events_missed"`
 	// OtherSiteFrameRatio is the share of FramesReceived that came from relays outside the viewer's site.
 	OtherSiteFrameRatio float64 `json:"other_site_frame_ratio"`
 

@@ -85,6 +85,7 @@ type matchEncoder struct {
 	frames    *frameLoop
 	source    *synthetic.Encoder
 	publisher *client.Publisher
+	events    eventPlan
 }
 
 func (e *matchEncoder) logEvent(entry event) {

@@ -45,6 +45,9 @@ type frameSchedule struct {
 type capturedFrame struct {
 	client.EncodedFrame
 	schedule *frameSchedule
+	sequence uint32
+	// sendEvent is nil unless an event precedes the frame.
+	sendEvent func() error
 }
 
 func newFrameLoop(clock runclock.Clock, log *logWriter) *frameLoop {
@@ -120,13 +123,16 @@ func (l *frameLoop) captureFrame(s *frameSchedule) {
 		s.start += now - s.dueAt
 	}
 	e.source.SetStill(now < e.match.Group.StillUntil)
+	sendEvent := l.captureEvent(e, now)
 	frame := e.source.Encode(now)
 	s.dueAt = s.start + e.source.GetNextFrameTime()
 	addEvent(l.log, &l.log.pending.Frames, frameEvent{
 		MatchIndex: e.match.Index, Frame: checker.DescribeFrame(&frame.FrameHeader, frame.Payload, now), IsExtraKeyframe: frame.ExtraKeyframe,
 	})
+	l.logRepeat(e, &frame)
 	l.batch = append(l.batch, capturedFrame{
-		client.EncodedFrame{Kind: frame.Kind, Timestamp: frame.Elapsed, CapturedAt: l.clock.ToTime(now), Payload: frame.Payload}, s,
+		client.EncodedFrame{Kind: frame.Kind, Timestamp: frame.Elapsed, CapturedAt: l.clock.ToTime(now), Payload: frame.Payload},
+		s, frame.Sequence, sendEvent,
 	})
 	l.batchBytes += len(frame.Payload)
 }
@@ -136,7 +142,7 @@ func (l *frameLoop) sendBatch() {
 	l.log.flushBatch()
 	for _, frame := range l.batch {
 		s := frame.schedule
-		if _, err := s.output.WriteFrame(frame.EncodedFrame); err != nil || s.dueAt >= s.encoder.match.End {
+		if err := frame.write(); err != nil || s.dueAt >= s.encoder.match.End {
 			s.result <- err
 			s.result = nil
 		}

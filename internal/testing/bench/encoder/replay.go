@@ -67,7 +67,7 @@ func replayMatch(ctx context.Context, adminClient *client.Client, match *checker
 		return err
 	}
 	match.Archives, match.Replayed = record.Archives, nil
-	reader, err := adminClient.Replay(ctx, match.Match, client.ReplayOptions{Audio: true})
+	reader, err := adminClient.Replay(ctx, match.Match, client.ReplayOptions{Audio: true, Events: true})
 	if err != nil {
 		return err
 	}

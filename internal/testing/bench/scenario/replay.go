@@ -24,7 +24,8 @@ func (v *validator) validateReplayViewers() {
 		requireBetween(v, path+".count", group.Count, 1, maxViewerCount)
 		matches := v.FindMatchGroup(group.Matches)
 		v.require(matches != nil, path+".matches", "no match group is called %q", group.Matches)
-		v.require(matches == nil || matches.AudioKbps == 0, path+".matches", "replay viewers cannot check a match with audio_kbps")
+		v.require(matches == nil || matches.AudioKbps == 0 && !matches.Events, path+".matches",
+			"replay viewers cannot check a match with audio_kbps or events")
 		v.require(v.Cluster.Archives > 0, path, "needs archive nodes")
 		v.requireInRun(path+".join_at", group.JoinAt, group.JoinSpread)
 		requireBetween(v, path+".mean_seek_interval", group.MeanSeekInterval, 0, maxDuration)

@@ -96,6 +96,8 @@ type MatchGroup struct {
 	AudioKbps   int           `yaml:"audio_kbps"`
 	StartAt     time.Duration `yaml:"start_at"`
 	StartSpread time.Duration `yaml:"start_spread"`
+	// Events adds five timed events per second.
+	Events bool `yaml:"events"`
 	// Delay is the spectator delay, or 0.
 	Delay time.Duration `yaml:"delay"`
 	// Scheduled creates the matches at the start of the run, and lets their viewers wait on relays.
