@@ -3,14 +3,18 @@ package e2e
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"io"
 	"maps"
 	"net/http"
+	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -99,7 +103,7 @@ func checkReplayIsTheSameAfterItsMove(t *testing.T, server *s3test.Server) {
 	c.SetFault(refuseWrites)
 	const largeFrameCount, largeFrameSize = 60, 400_000
 	testenv.RequireNoError(t, c.publishFrames("large", largeFrameCount, largeFrameSize))
-	publish := []string{"publish", "--match=final", "--duration=1500ms", "--audio-kbps=64", "--keyframe-interval=500ms"}
+	publish := []string{"publish", "--match=final", "--duration=1500ms", "--audio-kbps=64", "--keyframe-interval=500ms", "--delay=" + protocol.MinDelay.String()}
 	testenv.Must(c.RunCommand(t, append(publish, "--keep-open")...))(t)
 	testenv.WaitUntil(t, testcluster.Timeout, func() error { // the first encoder counts as active for a moment
 		_, err := c.RunCommand(t, publish...)
@@ -107,8 +111,8 @@ func checkReplayIsTheSameAfterItsMove(t *testing.T, server *s3test.Server) {
 	})
 	c.waitForAlert("QuotaExceeded")
 	testenv.WaitUntil(t, testcluster.Timeout, func() error {
-		if record := c.getRecord("final"); !record.Decision.IsFinal() {
-			return fmt.Errorf("the match is not decided: %+v", record)
+		if record := c.getRecord("final"); !record.Decision.IsFinal() || record.IsEndWithheld() {
+			return fmt.Errorf("the match is not decided, or its delay has not passed: %+v", record)
 		}
 		return nil
 	})
@@ -149,12 +153,34 @@ func (c *bucketCluster) requestGrant(match string) error {
 }
 
 func checkOutageOfTheObjectStore(t *testing.T, server *s3test.Server) {
-	c := startBucketCluster(t, server.NewConfig(t), nil)
+	var acceptsEvents atomic.Bool
+	var savedDuration atomic.Int64
+	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		var event protocol.Event
+		if err := json.NewDecoder(request.Body).Decode(&event); err != nil || event.Type == protocol.EventSaved && !acceptsEvents.Load() {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else if event.Type == protocol.EventSaved && event.Data.Match == "stored" {
+			savedDuration.Store(int64(event.Data.Duration))
+		}
+	}))
+	t.Cleanup(receiver.Close)
+	secretPath := filepath.Join(t.TempDir(), "secret")
+	testenv.RequireNoError(t, os.WriteFile(secretPath, []byte("whsec_"+strings.Repeat("a", 32)), 0o600))
+	c := startBucketCluster(t, server.NewConfig(t), map[cluster.Role][]string{
+		cluster.RoleCoordinator: {"--webhook-url=" + receiver.URL, "--webhook-secret-file=" + secretPath},
+	})
 	backupPath := filepath.Join(t.TempDir(), "backup.gz")
 	c.waitForAnswer("", func() error { return c.Client.ScheduleMatch(t.Context(), "stored", protocol.Schedule{Title: "Final"}) })
 	testenv.Must(c.RunCommand(t, "backup", "--output="+backupPath))(t)
 	c.publishMatches("stored", "deleted")
 	c.waitForRelease("stored", "deleted")
+	acceptsEvents.Store(true)
+	testenv.WaitUntil(t, testcluster.Timeout, func() error {
+		if actual, expected := savedDuration.Load(), c.getRecord("stored").Duration; actual == 0 || actual != int64(expected) {
+			return fmt.Errorf("match.saved has the duration %d after the release, expected %d", actual, expected)
+		}
+		return nil
+	})
 	// The tombstones of the played schedule are no deletion, and its absence from etcd is no loss.
 	testenv.Must(c.RunCommand(t, "restore", "--input="+backupPath))(t)
 	testenv.Must(c.RunCommand(t, "backup", "--output="+backupPath))(t)

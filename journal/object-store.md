@@ -29,6 +29,8 @@ A deletion finds no object. Either none was uploaded, or a paused coordinator is
 - A tombstone that must precede the removal of objects makes a full bucket impossible to empty. The objects now go anyway, because etcd has the deletion.
 - SeaweedFS lists names beyond the prefix if `start-after` follows it. The first test of pages found that, before any deletion used such a list.
 - SeaweedFS accepts one write and then delays all others until 15 s after its start. The test server counted as ready too early, and the first tests took 30 to 55 s each.
+- An upload continues when the coordinator turns to another node, so it could end after the release had removed the others, and stay for good. A node now removes a result that nobody fetches.
+- After a loss of etcd, the first archive node to return was enough to choose a new directory, which the nodes never stored. The choice now waits until no majority can name an earlier one.
 - `tuvalo backup` took a cluster whose matches had all moved for one that had lost them, and refused to replace the previous file.
 
 ## Measurements

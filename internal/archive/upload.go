@@ -3,9 +3,11 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
@@ -13,6 +15,7 @@ import (
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/archive/store"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/node/wait"
 	"tuvalo.example/spectator/internal/objectstore/bucket"
 	"tuvalo.example/spectator/protocol"
 )
@@ -23,6 +26,7 @@ const (
 	maxUploadCount = 1024
 	// uploadResultLifetime is how long a result waits for the coordinator that has asked for it, or for its successor.
 	uploadResultLifetime = time.Minute
+	discardInterval      = 250 * time.Millisecond
 )
 
 // upload outlasts the requests that poll it.
@@ -31,6 +35,8 @@ type upload struct {
 	done      chan struct{} // closed once object and err are set
 	object    cluster.StoredObject
 	err       error
+	// isClaimed is set by the first that takes the result, which is a request or discardUpload.
+	isClaimed atomic.Bool
 }
 
 // newUploadHandler returns the function that answers on nodeapi.UploadPath. Its uploads end with serverContext.
@@ -44,7 +50,9 @@ func (s *server) newUploadHandler(
 		}
 		select {
 		case <-job.done:
-			s.objects.removeUpload(request.Match.Key(), job)
+			if !s.objects.claimUpload(request.Match.Key(), job) {
+				return cluster.StoredObject{}, errors.New("another request has taken the result of the upload")
+			}
 			return job.object, job.err
 		case <-time.After(nodeapi.ResponseTimeout / 2):
 			return cluster.StoredObject{}, nil
@@ -80,17 +88,34 @@ func (s *server) startUpload(ctx context.Context, request *nodeapi.UploadRequest
 		defer s.requestMutex.RUnlock()
 		job.object, job.err = s.uploadMatch(ctx, request)
 		close(job.done)
-		time.AfterFunc(uploadResultLifetime, func() { tier.removeUpload(key, job) })
+		s.discardUpload(ctx, key, job)
 	}()
 	return job, nil
 }
 
-func (t *objectTier) removeUpload(key cluster.MatchKey, job *upload) {
+// discardUpload removes an object that no request fetches, as when the coordinator has turned to another node. Nothing
+// can name it, and the release of the match may have preceded it.
+func (s *server) discardUpload(ctx context.Context, key cluster.MatchKey, job *upload) {
+	for deadline := time.Now().Add(uploadResultLifetime); !job.isClaimed.Load() && time.Now().Before(deadline); {
+		if summary, _ := s.store.GetSummary(key); summary.Deleted || wait.Sleep(ctx, discardInterval) != nil {
+			break
+		}
+	}
+	if s.objects.claimUpload(key, job) && job.err == nil {
+		if err := s.objects.bucket.Client.DeleteObject(ctx, bucket.FormatFramesName(key, &job.object)); err != nil && ctx.Err() == nil {
+			s.logger.Warn("cannot remove an unused upload", "error", err)
+		}
+	}
+}
+
+// claimUpload is true once for each upload.
+func (t *objectTier) claimUpload(key cluster.MatchKey, job *upload) bool {
 	t.uploadMutex.Lock()
 	defer t.uploadMutex.Unlock()
 	if t.uploads[key] == job {
 		delete(t.uploads, key)
 	}
+	return !job.isClaimed.Swap(true)
 }
 
 func (s *server) uploadMatch(ctx context.Context, request *nodeapi.UploadRequest) (stored cluster.StoredObject, err error) {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/node/clock"
@@ -76,7 +75,7 @@ func (t *Tier) getMaxAge() time.Duration {
 		}
 	}
 	slices.Sort(limits)
-	if majority := max(len(reports)/2+1, nodeapi.Quorum); len(limits) >= majority {
+	if majority := countMajority(len(reports)); len(limits) >= majority {
 		return limits[majority-1]
 	}
 	return 0

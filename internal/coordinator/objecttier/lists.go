@@ -15,7 +15,7 @@ import (
 
 const (
 	// maxListedCount bounds the requests of one page, each of whose matches costs three. A list then continues on the next.
-	maxListedCount  = 200
+	maxListedCount  = 100
 	listConcurrency = 32
 	// maxListCount bounds the lists in progress, so that they leave connections for lookups.
 	maxListCount = 4

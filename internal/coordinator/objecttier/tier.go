@@ -29,8 +29,8 @@ import (
 )
 
 const (
-	// defaultUploadDelay lets an encoder that has missed the confirmation of its End repeat it to nodes that have the match.
-	defaultUploadDelay = time.Minute
+	// DefaultUploadDelay lets an encoder that has missed the confirmation of its End repeat it to nodes that have the match.
+	DefaultUploadDelay = time.Minute
 	probeInterval      = 2 * time.Second
 	pollInterval       = 250 * time.Millisecond
 )
@@ -39,7 +39,7 @@ const (
 type Flags struct {
 	objectstore.Config `embed:""`
 	UploadDelay        time.Duration `name:"object-store-after" help:"Move a recording to the object store this long after its end (default: 1m)." placeholder:"DURATION"`
-	Adopted            []string      `name:"object-store-adopt" help:"Take over the directory of a cluster that no longer runs, so that its recordings can be kept, deleted and expired. This is permanent." placeholder:"DIRECTORY"`
+	Adopted            []string      `name:"object-store-adopt" help:"Take over the directory of a cluster that no longer runs, so that its recordings can be kept, deleted and expired. This outlasts the flag." placeholder:"DIRECTORY"`
 }
 
 func (f *Flags) validate() error {
@@ -94,7 +94,7 @@ type Tier struct {
 // New returns nil if the flags name no object store. It makes no request.
 func New(config Config) (*Tier, error) {
 	t := &Tier{Config: config, listSlots: semaphore.NewWeighted(maxListCount), logLimiter: rate.Sometimes{Interval: 10 * time.Second}}
-	t.UploadDelay = cmp.Or(t.UploadDelay, defaultUploadDelay)
+	t.UploadDelay = cmp.Or(t.UploadDelay, DefaultUploadDelay)
 	opened, err := bucket.Open(config.Config, t.listOwned)
 	if err = cmp.Or(err, config.validate()); opened == nil || err != nil {
 		return nil, err
@@ -134,38 +134,60 @@ func (t *Tier) listOwned() []string {
 	return nil
 }
 
+// nodeDirectories is what the archive nodes know of the cluster's directory.
+type nodeDirectories struct {
+	// agreed is the directory that most nodes name, or empty. One node does not suffice, because its disk may be another cluster's.
+	agreed string
+	// isSettled is true if the nodes that have not reported cannot agree on one.
+	isSettled  bool
+	uninformed []string
+}
+
+// countMajority returns the least number of nodeCount archive nodes that can decide for all.
+func countMajority(nodeCount int) int { return max(nodeCount, nodeapi.ReplicaCount)/2 + 1 }
+
+func collectDirectories(reports []membership.Report) (known nodeDirectories) {
+	counts, highestCount, silentCount := map[string]int{}, 0, max(len(reports), nodeapi.ReplicaCount)
+	for _, report := range reports {
+		health := report.Load.ObjectStore
+		if !report.Live || health == nil {
+			continue
+		} else if silentCount--; !bucket.IsDirectory(health.Directory) {
+			known.uninformed = append(known.uninformed, report.ID)
+			continue
+		}
+		counts[health.Directory]++
+		if highestCount = max(highestCount, counts[health.Directory]); counts[health.Directory] >= countMajority(len(reports)) {
+			known.agreed = health.Directory
+		}
+	}
+	known.isSettled = highestCount+silentCount < countMajority(len(reports))
+	return known
+}
+
 // updateDirectories gives a cluster a directory of its own. The archive nodes store its name too, so coordinators
-// that have lost etcd own it again. One node does not suffice, because its disk may come from another cluster.
+// that have lost etcd own it again. Uploads go to the first of t.owned.
 func (t *Tier) updateDirectories(ctx context.Context) error {
 	owned, err := t.Store.ListDirectories(ctx)
 	if err != nil {
 		return err
 	}
+	known := collectDirectories(t.ListArchives())
+	slices.SortStableFunc(owned, func(a, b string) int { return cluster.CompareBools(b == known.agreed, a == known.agreed) })
 	t.owned.Store(&owned)
-	reports, counts, missing := t.ListArchives(), map[string]int{}, slices.Clone(t.Adopted)
-	var uninformed []string
-	for _, report := range reports {
-		if health := report.Load.ObjectStore; !report.Live || health == nil {
-			continue
-		} else if counts[health.Directory]++; health.Directory == "" {
-			uninformed = append(uninformed, report.ID)
-		} else if counts[health.Directory] == max(len(reports)/2+1, nodeapi.Quorum) && bucket.IsDirectory(health.Directory) {
-			missing = append(missing, health.Directory)
-		}
-	}
-	for _, directory := range missing {
-		if !slices.Contains(owned, directory) {
+	for _, directory := range append([]string{known.agreed}, t.Adopted...) {
+		if directory != "" && !slices.Contains(owned, directory) {
 			t.Logger.Warn("taking over a directory of the object store", "directory", directory)
 			return t.Store.AddDirectory(ctx, directory, false)
 		}
 	}
-	if len(owned) == 0 && len(counts) > 0 && !t.MayLackRecords() {
+	if len(owned) == 0 && known.isSettled && !t.MayLackRecords() {
 		return t.Store.AddDirectory(ctx, bucket.NewDirectory(), true)
 	} else if len(owned) == 0 {
 		return nil
 	}
-	responses := nodeapi.CallNodes[string](ctx, t.Nodes, uninformed, nodeapi.DirectoryPath, owned[0])
-	for range uninformed {
+	responses := nodeapi.CallNodes[string](ctx, t.Nodes, known.uninformed, nodeapi.DirectoryPath, owned[0])
+	for range known.uninformed {
 		err = errors.Join(err, (<-responses).Err)
 	}
 	return err
