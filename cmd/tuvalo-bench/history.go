@@ -7,18 +7,20 @@ import (
 	"path/filepath"
 	"time"
 
+	"tuvalo.example/spectator/internal/objectstore"
 	"tuvalo.example/spectator/internal/testing/bench/history"
 	"tuvalo.example/spectator/internal/testing/bench/runner"
 )
 
 type historyCommand struct {
-	Matches       int           `required:"" placeholder:"N" help:"Number of finished matches. A million need about 9 GB."`
-	Archives      int           `default:"3" help:"Number of archive nodes."`
-	Phases        []string      `enum:"${history_phases}" default:"cold-start,idle,requests,lists,restart,saving,expiry" help:"What to measure, of ${history_phases}. The default has every phase with a limit."`
-	Window        time.Duration `default:"20s" help:"Duration of each measurement of latency or CPU."`
-	PhaseTimeout  time.Duration `default:"1h" help:"A phase that takes longer fails."`
-	Binary        string        `placeholder:"PATH" help:"The tuvalo program. Default: the one beside this program."`
-	DataDirectory string        `name:"data-dir" placeholder:"DIR" help:"Keep the nodes' data and logs in this directory. A later run uses them without another fill. Default: a temporary one."`
+	Matches       int                `required:"" placeholder:"N" help:"Number of finished matches. A million need about 9 GB."`
+	Archives      int                `default:"3" help:"Number of archive nodes."`
+	Phases        []string           `enum:"${history_phases}" default:"cold-start,idle,requests,lists,restart,saving,expiry,upload" help:"What to measure, of ${history_phases}. The default has every phase with a limit."`
+	Window        time.Duration      `default:"20s" help:"Duration of each measurement of latency or CPU."`
+	PhaseTimeout  time.Duration      `default:"1h" help:"A phase that takes longer fails."`
+	Binary        string             `placeholder:"PATH" help:"The tuvalo program. Default: the one beside this program."`
+	DataDirectory string             `name:"data-dir" placeholder:"DIR" help:"Keep the nodes' data and logs in this directory. A later run uses them without another fill. Default: a temporary one."`
+	ObjectStore   objectstore.Config `embed:""`
 	reportFlags
 }
 
@@ -37,7 +39,7 @@ func (c *historyCommand) Run(ctx context.Context) (err error) {
 	}
 	result, err := history.Run(ctx, history.Options{
 		Binary: programs.Binary, Directory: filepath.Clean(c.DataDirectory), MatchCount: c.Matches, ArchiveCount: c.Archives,
-		Phases: c.Phases, Window: c.Window, PhaseTimeout: c.PhaseTimeout, Output: os.Stdout,
+		Phases: c.Phases, Window: c.Window, PhaseTimeout: c.PhaseTimeout, Output: os.Stdout, ObjectStore: c.ObjectStore,
 	})
 	if result == nil {
 		return err

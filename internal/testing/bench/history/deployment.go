@@ -29,12 +29,15 @@ type deployment struct {
 	*localcluster.Cluster
 	addresses addressBook
 	client    *client.Client
+	// objectArguments holds the flags for the object store, by role.
+	objectArguments map[cluster.Role][]string
 	// variants are the clusters of newVariant, which hold the reservations of their ports.
 	variants []*localcluster.Cluster
 }
 
-func newDeployment(options *Options, directory string, addresses addressBook) (d *deployment, err error) {
-	d = &deployment{addresses: addresses}
+// newDeployment gives the cluster objectDirectory, unless that is empty.
+func newDeployment(options *Options, directory string, addresses addressBook, objectDirectory string) (d *deployment, err error) {
+	d = &deployment{addresses: addresses, objectArguments: listObjectArguments(options.ObjectStore, objectDirectory)}
 	spec := localcluster.Spec{Binary: options.Binary, Directory: directory, Coordinators: 3, Origins: 2, Relays: 1, Archives: options.ArchiveCount}
 	if d.Cluster, err = d.newVariant(spec); err != nil {
 		return nil, err
@@ -49,8 +52,8 @@ func (d *deployment) newVariant(spec localcluster.Spec, archiveArguments ...stri
 		if addresses, isKnown := d.addresses[node.ID]; isKnown {
 			node.Public, node.Internal, node.Admin = addresses[0], addresses[1], addresses[2]
 		}
-		if node.Role == cluster.RoleArchive {
-			node.Arguments = archiveArguments
+		if node.Arguments = d.objectArguments[node.Role]; node.Role == cluster.RoleArchive {
+			node.Arguments = slices.Concat(node.Arguments, archiveArguments)
 		}
 	}
 	variant, err := localcluster.New(spec)

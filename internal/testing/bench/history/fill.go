@@ -107,7 +107,8 @@ func (d *dataset) newMatch(index int, archives []string) (match store.Match, rec
 }
 
 // fillNodes writes the matches through the product's stores, into the data directories of archives and of one coordinator.
-func (d *dataset) fillNodes(ctx context.Context, coordinator *localcluster.Node, archives []*localcluster.Node) (err error) {
+// With hasBucket, it writes only those that stay there.
+func (d *dataset) fillNodes(ctx context.Context, coordinator *localcluster.Node, archives []*localcluster.Node, hasBucket bool) (err error) {
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError}))
 	stores, ids := map[string]*archivestore.Store{}, []string{}
 	for _, node := range archives {
@@ -122,7 +123,7 @@ func (d *dataset) fillNodes(ctx context.Context, coordinator *localcluster.Node,
 		writers, ctx := errgroup.WithContext(ctx)
 		writers.SetLimit(2 * (len(stores) + 1)) // the next round is ready when a store has finished one
 		for first := 0; first < d.MatchCount && ctx.Err() == nil; first += maxRoundSize {
-			matches, recordsByNode := d.newMatches(first, min(first+maxRoundSize, d.MatchCount), ids)
+			matches, recordsByNode := d.newMatches(first, min(first+maxRoundSize, d.MatchCount), ids, hasBucket)
 			// The surplus of uptime leaves the age of a match to the wall clock, which also runs while the cluster does not.
 			uptime := d.getUptime(d.FilledAt.Add(24 * time.Hour))
 			writers.Go(func() error { return store.WriteHistory(ctx, client, etcdPrefix, matches, uptime) })
@@ -134,11 +135,14 @@ func (d *dataset) fillNodes(ctx context.Context, coordinator *localcluster.Node,
 	})
 }
 
-func (d *dataset) newMatches(first, end int, nodes []string) (matches []store.Match, recordsByNode map[string][]record.Record) {
+func (d *dataset) newMatches(first, end int, nodes []string, hasBucket bool) (matches []store.Match, recordsByNode map[string][]record.Record) {
 	recordsByNode = map[string][]record.Record{}
 	for index := first; index < end; index++ {
 		mathrand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 		match, records := d.newMatch(index, slices.Clone(nodes[:nodeapi.ReplicaCount]))
+		if hasBucket && match.IsFinished() {
+			continue
+		}
 		for _, node := range match.Archives {
 			recordsByNode[node] = append(recordsByNode[node], records...)
 		}

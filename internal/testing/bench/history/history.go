@@ -17,6 +17,8 @@ import (
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/objectstore"
+	"tuvalo.example/spectator/internal/objectstore/bucket"
 )
 
 // Options configures Run. Every field is required.
@@ -31,6 +33,8 @@ type Options struct {
 	// Window is the duration of each measurement of latency or CPU, and PhaseTimeout bounds each phase.
 	Window, PhaseTimeout time.Duration
 	Output               io.Writer
+	// ObjectStore alone is optional. With it, the finished matches are in the bucket, and only the interrupted ones on the nodes.
+	ObjectStore objectstore.Config
 }
 
 // manifest is the file by which a later run recognizes a filled directory.
@@ -38,6 +42,9 @@ type manifest struct {
 	dataset
 	ArchiveCount int         `json:"archive_count"`
 	Addresses    addressBook `json:"addresses"`
+	// ObjectStore is the URL of the bucket, and ObjectDirectory the cluster's directory in it.
+	ObjectStore     string `json:"object_store,omitempty"`
+	ObjectDirectory string `json:"object_directory,omitempty"`
 }
 
 type benchmark struct {
@@ -62,6 +69,7 @@ var phases = []phase{
 	{"restart", (*benchmark).measureRestarts},
 	{"saving", (*benchmark).measureSavingPause},
 	{"expiry", (*benchmark).measureExpiry},
+	{"upload", (*benchmark).measureUpload},
 	{"backup", (*benchmark).measureBackup},
 	{"empty-disk", (*benchmark).measureEmptyDisk},
 	{"decommission", (*benchmark).measureDecommission},
@@ -127,26 +135,34 @@ func (b *benchmark) getManifestPath() string { return filepath.Join(b.Directory,
 
 // openDirectory sets the deployment and the dataset.
 func (b *benchmark) openDirectory(ctx context.Context) error {
-	filled := manifest{dataset{b.Options.MatchCount, time.Now().UTC()}, b.ArchiveCount, addressBook{}}
+	filled := manifest{dataset: dataset{b.Options.MatchCount, time.Now().UTC()}, ArchiveCount: b.ArchiveCount, Addresses: addressBook{}}
 	content, err := os.ReadFile(b.getManifestPath())
 	isEmpty := errors.Is(err, fs.ErrNotExist)
 	if err == nil {
 		err = json.Unmarshal(content, &filled)
+	} else if b.ObjectStore.URL != "" {
+		filled.ObjectStore, filled.ObjectDirectory = b.ObjectStore.URL, bucket.NewDirectory()
 	}
 	switch entries, _ := os.ReadDir(b.Directory); { // newDeployment creates it
 	case isEmpty && len(entries) > 0:
 		return fmt.Errorf("%s is neither empty nor filled by an earlier run", b.Directory)
 	case err != nil && !isEmpty:
 		return err
-	case filled.MatchCount != b.Options.MatchCount || filled.ArchiveCount != b.ArchiveCount:
-		return fmt.Errorf("%s has %d matches on %d archive nodes", b.Directory, filled.MatchCount, filled.ArchiveCount)
+	case filled.MatchCount != b.Options.MatchCount || filled.ArchiveCount != b.ArchiveCount || filled.ObjectStore != b.ObjectStore.URL:
+		return fmt.Errorf("%s has %d matches on %d archive nodes and the object store %q",
+			b.Directory, filled.MatchCount, filled.ArchiveCount, filled.ObjectStore)
 	}
 	b.dataset = filled.dataset
-	if b.deployment, err = newDeployment(&b.Options, b.Directory, filled.Addresses); err != nil || !isEmpty {
+	if b.deployment, err = newDeployment(&b.Options, b.Directory, filled.Addresses, filled.ObjectDirectory); err != nil || !isEmpty {
 		return err
 	}
 	if err := b.measureDuration("fill_s", 0, func() error {
-		return b.fillNodes(ctx, b.Nodes[0], b.ListNodes(cluster.RoleArchive))
+		if filled.ObjectStore != "" {
+			if err := b.fillBucket(ctx, filled.ObjectDirectory); err != nil {
+				return err
+			}
+		}
+		return b.fillNodes(ctx, b.Nodes[0], b.ListNodes(cluster.RoleArchive), filled.ObjectStore != "")
 	}); err != nil {
 		return err
 	}
@@ -167,7 +183,11 @@ func (b *benchmark) measureEmptyCluster(ctx context.Context) error {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	empty, err := newDeployment(&b.Options, directory, addressBook{})
+	options := b.Options
+	if options.ObjectStore.URL != "" {
+		options.ObjectStore.URL = options.ObjectStore.GetLocation() + "/empty"
+	}
+	empty, err := newDeployment(&options, directory, addressBook{}, "")
 	if err != nil {
 		return err
 	}

@@ -22,7 +22,11 @@ type listCase struct {
 	newQuery func(index int) (query url.Values, expectedID string)
 }
 
-func (d *dataset) listCases() []listCase {
+func (b *benchmark) listCases() []listCase {
+	prefixLength := 4
+	if b.ObjectStore.URL != "" { // a page has at most 100 matches of the bucket, and ten million have 150 for each such prefix
+		prefixLength++
+	}
 	return []listCase{
 		{"by_id", func(index int) (url.Values, string) {
 			id := formatMatchID(index)
@@ -33,12 +37,12 @@ func (d *dataset) listCases() []listCase {
 		}},
 		{"newest", func(int) (url.Values, string) { return url.Values{"state": {"ended"}, "order": {"newest"}}, "" }},
 		{"time_range", func(index int) (url.Values, string) {
-			before := d.getEndTime(index).Add(time.Microsecond).Format(time.RFC3339Nano)
+			before := b.getEndTime(index).Add(time.Microsecond).Format(time.RFC3339Nano)
 			return url.Values{"state": {"ended"}, "order": {"newest"}, "ended_before": {before}}, formatMatchID(index)
 		}},
 		{"id_prefix", func(index int) (url.Values, string) {
 			id := formatMatchID(index)
-			return url.Values{"state": {"all"}, "prefix": {id[:4]}}, id
+			return url.Values{"state": {"all"}, "prefix": {id[:prefixLength]}}, id
 		}},
 	}
 }
