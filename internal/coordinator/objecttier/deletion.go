@@ -20,6 +20,8 @@ const (
 	purgeInterval = 30 * time.Second
 	// expiryInterval separates the passes that find nothing to expire, each of which costs a request.
 	expiryInterval = time.Second
+	// expiryRate is the most deletions per second, which is six times the peak's rate of ends.
+	expiryRate = 20
 	// maxUptimeLead exceeds what the end of a match can be ahead of an uptime that a pass has read.
 	maxUptimeLead = time.Minute
 )
@@ -125,6 +127,9 @@ func (t *Tier) expireMatches(ctx context.Context) (skippedCount int, err error) 
 
 // expireMatch decides by the record, because end may be outdated.
 func (t *Tier) expireMatch(ctx context.Context, end bucket.End, limit ageLimit) error {
+	if err := t.expiryLimiter.Wait(ctx); err != nil {
+		return err
+	}
 	match, guard, err := t.LookUpKey(ctx, end.Key)
 	if err != nil {
 		return err

@@ -86,6 +86,7 @@ type Tier struct {
 	logLimiter rate.Sometimes
 
 	moves, purges, expiries *queue
+	expiryLimiter           *rate.Limiter
 	// hasFailedPurge is true if a deletion by this coordinator may have left store.Match.NeedsPurge.
 	hasFailedPurge atomic.Bool
 	metrics        metrics
@@ -99,7 +100,7 @@ func New(config Config) (*Tier, error) {
 	if err = cmp.Or(err, config.validate()); opened == nil || err != nil {
 		return nil, err
 	}
-	t.bucket = opened
+	t.bucket, t.expiryLimiter = opened, rate.NewLimiter(expiryRate, 1)
 	t.moves, t.purges, t.expiries = t.newQueue("move"), t.newQueue("delete"), t.newQueue("expire")
 	t.registerMetrics()
 	return t, nil
