@@ -36,7 +36,8 @@ const (
 var getTestTLS = sync.OnceValues(func() (*tls.Config, *tls.Config) {
 	server := httptest.NewTLSServer(nil)
 	defer server.Close()
-	return &tls.Config{Certificates: server.TLS.Certificates}, server.Client().Transport.(*http.Transport).TLSClientConfig
+	return &tls.Config{Certificates: server.TLS.Certificates, SessionTicketsDisabled: true},
+		server.Client().Transport.(*http.Transport).TLSClientConfig
 })
 
 type keyframeRequest struct {

@@ -3,6 +3,7 @@ package fanout
 import (
 	"net"
 
+	"tuvalo.example/spectator/internal/netio/tlsrecord"
 	"tuvalo.example/spectator/internal/stream/listener"
 	"tuvalo.example/spectator/internal/stream/scheduler"
 	"tuvalo.example/spectator/internal/stream/socket"
@@ -11,6 +12,11 @@ import (
 
 // StartListener accepts subscribers from tcp in the background. It must precede Close, which closes tcp.
 func (e *Engine) StartListener(tcp *net.TCPListener, config ListenerConfig) error {
+	if config.Kind == Viewers && config.TLS != nil {
+		if err := tlsrecord.CheckSupport(); err != nil {
+			e.logger.Info("viewers' TLS records use the standard library, which costs about a tenth more CPU", "reason", err)
+		}
+	}
 	return e.Listeners.Serve(e.ctx, tcp, e.convertListenerConfig(&config))
 }
 
@@ -58,7 +64,12 @@ func (s *session) join(config *ListenerConfig, request *listener.Request, accept
 }
 
 // Start implements listener.Session.
-func (s *session) Start() error { return s.engine.pool.addSession(s) }
+func (s *session) Start() error {
+	if s.socket.IsSealing() {
+		s.engine.counters.sealedConnections.Add(1)
+	}
+	return s.engine.pool.addSession(s)
+}
 
 // Abort implements listener.Session.
 func (s *session) Abort() {

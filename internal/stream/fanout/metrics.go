@@ -48,6 +48,7 @@ type engineCounters struct {
 	drops                   [scheduler.DropReasonCount]atomic.Uint64
 	closes                  [closeReasonCount]atomic.Uint64
 	ignoredKeyframeRequests atomic.Uint64
+	sealedConnections       atomic.Uint64
 }
 
 // collectMetrics exports the engine's counters. No label depends on a match or a client.
@@ -81,6 +82,8 @@ func (e *Engine) collectMetrics(metrics chan<- prometheus.Metric) {
 	} {
 		emit(counter, "handshakes_total", "Finished handshakes.", float64(count), "result", result)
 	}
+	emit(counter, "vaes_connections_total", "Accepted connections whose TLS records are encrypted with VAES.",
+		float64(e.counters.sealedConnections.Load()))
 	for reason, label := range closeReasonLabels {
 		emit(counter, "closes_total", "Ended subscriptions.",
 			float64(e.counters.closes[reason].Load()), "reason", label)

@@ -109,6 +109,9 @@ func (h *handshake) negotiate(connection *net.TCPConn) (err error) {
 	if err := h.handOverHTTP(connection); err != nil {
 		return err
 	}
+	if h.config.IsPublic {
+		h.socket.StartSealing()
+	}
 	if err := h.upgradeToWebSocket(); err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tuvalo.example/spectator/internal/netio/rawsocket"
+	"tuvalo.example/spectator/internal/netio/tlsrecord"
 	"tuvalo.example/spectator/internal/stream/scheduler"
 )
 
@@ -56,6 +57,7 @@ type Socket struct {
 	descriptor int
 	congestion congestionSelector
 	tcp        tcpState
+	records    tlsrecord.Conn
 }
 
 // Options configure a Socket.
@@ -105,11 +107,16 @@ func NewModel(wire Wire, control Control) *Socket {
 }
 
 // AcceptTLS performs the server's handshake, after which Plaintext is encrypted.
-func (s *Socket) AcceptTLS(config *tls.Config) error {
-	encrypted := tls.Server(s.raw, config)
-	s.Plaintext = encrypted
-	return encrypted.Handshake()
+func (s *Socket) AcceptTLS(config *tls.Config) (err error) {
+	s.Plaintext, err = s.records.Accept(s.raw, config)
+	return err
 }
+
+// StartSealing makes WritePlaintext use package tlsrecord, if the connection permits. It must precede the first write.
+func (s *Socket) StartSealing() { s.records.StartSealing() }
+
+// IsSealing reports whether StartSealing had an effect.
+func (s *Socket) IsSealing() bool { return s.records.IsSealing() }
 
 // GetRawConn returns Wire, for a caller that takes the connection over. A model has none.
 func (s *Socket) GetRawConn() *rawsocket.Conn { return s.raw }
@@ -127,8 +134,15 @@ func (s *Socket) BeginBatch(buffer *[]byte) {
 	s.Wire.BeginBatch(buffer)
 }
 
-// WritePlaintext appends data to the batch. TLS fails only after it has sent an alert, and then a read has failed too.
-func (s *Socket) WritePlaintext(data []byte) { _, _ = s.Plaintext.Write(data) }
+// WritePlaintext appends data to the batch, or writes it during the handshake. TLS fails only after
+// it has sent an alert, and then a read has failed too.
+func (s *Socket) WritePlaintext(data []byte) {
+	if s.batch != nil && s.records.IsSealing() {
+		*s.batch = s.records.AppendRecords(*s.batch, data)
+	} else {
+		_, _ = s.Plaintext.Write(data)
+	}
+}
 
 // IsBlocked reports whether the kernel has refused output.
 func (s *Socket) IsBlocked() bool { return s.BacklogBytes > 0 }

@@ -1,0 +1,72 @@
+package tlsrecord
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+const (
+	headerSize, tagSize = 5, 16
+	maxContentSize      = 16 << 10
+	// groupSize is the number of bytes that the assembly encrypts at once.
+	groupSize = 256
+)
+
+// contentType is that of RFC 8446, section 5.1.
+type contentType uint8
+
+const (
+	typeAlert           contentType = 21
+	typeHandshake       contentType = 22
+	typeApplicationData contentType = 23
+)
+
+// gcmKey is an expanded AES-128-GCM key. _asm/main.go knows its layout.
+type gcmKey struct {
+	// powers are H^16 down to H^1.
+	powers    [groupSize / 16][16]byte
+	roundKeys [11][16]byte
+}
+
+func (k *gcmKey) setKey(key *[16]byte) {
+	expandKey(k, key)
+	// This is mulX_POLYVAL(ByteReverse(H)) of RFC 8452, appendix A.
+	hashKey := k.powers[len(k.powers)-1][:]
+	high, low := binary.BigEndian.Uint64(hashKey), binary.BigEndian.Uint64(hashKey[8:])
+	carryMask := uint64(int64(high) >> 63)
+	binary.LittleEndian.PutUint64(hashKey, (low<<1)^(carryMask&1))
+	binary.LittleEndian.PutUint64(hashKey[8:], (high<<1|low>>63)^(carryMask&(0xc2<<56)))
+	computePowers(k)
+}
+
+// appendRecord appends a TLSCiphertext without padding (RFC 8446, section 5.2). content must have at most
+// maxContentSize bytes, and must not overlap the spare capacity of output.
+func (k *gcmKey) appendRecord(output []byte, nonce [12]byte, kind contentType, content []byte) []byte {
+	start, innerSize := len(output), len(content)+1
+	header := encodeHeader(innerSize)
+	output = slices.Grow(output, headerSize+innerSize+tagSize)[:start+headerSize+innerSize+tagSize]
+	body := output[start+copy(output[start:], header[:]):]
+
+	var blocks [3][16]byte
+	copy(blocks[0][:], nonce[:])
+	blocks[0][15] = 1
+	copy(blocks[1][:], header[:])
+	binary.BigEndian.PutUint64(blocks[2][:], 8*headerSize)
+	binary.BigEndian.PutUint64(blocks[2][8:], 8*uint64(innerSize))
+
+	// The tail always has the content type, so it is never empty.
+	tailOffset := len(content) / groupSize * groupSize
+	copy(body[tailOffset:], content[tailOffset:])
+	body[len(content)] = byte(kind)
+	source := &body[0] // unused without a whole group
+	if tailOffset > 0 {
+		source = &content[0]
+	}
+	sealRecord(k, &blocks, &body[0], source, tailOffset/groupSize, innerSize-tailOffset)
+	return output
+}
+
+func encodeHeader(innerSize int) [headerSize]byte {
+	size := innerSize + tagSize
+	return [headerSize]byte{byte(typeApplicationData), 3, 3, byte(size >> 8), byte(size)}
+}
