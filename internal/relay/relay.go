@@ -5,6 +5,7 @@ package relay
 import (
 	"cmp"
 	"context"
+	"runtime"
 	"slices"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/revocation"
+	"tuvalo.example/spectator/internal/netio/ackfilter"
 	"tuvalo.example/spectator/internal/node"
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/stream/fanout"
@@ -25,10 +27,16 @@ import (
 // lingerPeriod is how long a match without subscribers is still pulled.
 const lingerPeriod = 3 * time.Second
 
+// flowsPerCore covers the viewers and standbys of a full core, and takes 2 MiB.
+const flowsPerCore = 4096
+
 // Config holds the relay's own flags.
 type Config struct {
 	Fanout         fanout.Config `embed:""`
 	ReplayCacheMiB uint32        `name:"replay-cache-mib" help:"Memory in MiB for segments of recordings (default: a quarter of the node's memory)." placeholder:"N"`
+	// The acknowledgement filter saves about a sixth of the CPU. It is off by default, because it needs privileges and
+	// attaching it can briefly reset a device. Set this on every dedicated relay. See journal/acknowledgement-filter.md.
+	PublicDevice string `name:"public-device" help:"Network device on which viewers' packets arrive. The relay drops their superseded TCP acknowledgements there, to save CPU. It needs Linux, CAP_BPF and CAP_NET_ADMIN." placeholder:"NAME"`
 }
 
 type relay struct {
@@ -58,11 +66,15 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err err
 	r.congestions = promauto.With(r.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "tuvalo_relay_congestions_total", Help: "Times that the relay began to limit new matches because its own link seemed full.",
 	})
+	ackFilter := r.attachAckFilter(config.PublicDevice)
+	if ackFilter != nil {
+		defer ackFilter.Close()
+	}
 	defer r.startHTTP(ctx, config.ReplayCacheMiB)()
 	defer r.Engine.Close()
 	viewers := fanout.ListenerConfig{
 		Kind: fanout.Viewers, TLS: r.Security.PublicServerTLS(), CheckRequest: r.Security.CheckRequest,
-		Authorize: r.authorizeViewer, Admit: r.admitSubscriber,
+		Authorize: r.authorizeViewer, Admit: r.admitSubscriber, AckFilter: ackFilter,
 	}
 	err = cmp.Or(r.StartRelayListener(r.admitSubscriber), r.Engine.StartListener(r.PublicListener, viewers))
 	if err != nil {
@@ -73,6 +85,20 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err err
 		return status.ViewerCount+status.RelayCount == 0
 	})
 	return nil
+}
+
+// attachAckFilter returns nil if the relay runs without the filter.
+func (r *relay) attachAckFilter(device string) *ackfilter.Filter {
+	if device == "" {
+		return nil
+	}
+	filter, err := ackfilter.Attach(device, min(flowsPerCore*runtime.GOMAXPROCS(0), node.GetDescriptorLimit()))
+	if err != nil {
+		r.Logger.Warn("running without the acknowledgement filter of --public-device, so each viewer costs more CPU", "error", err)
+		return nil
+	}
+	r.Logger.Info("filtering viewers' TCP acknowledgements", "device", device, "hook", filter.Hook)
+	return filter
 }
 
 func (r *relay) authorizeViewer(subscribe *protocol.Subscribe) (revocation.SubjectHash, error) {

@@ -14,6 +14,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -32,6 +33,7 @@ type Conn struct {
 	descriptor int
 	// The reading goroutine owns readBudget and receivedBytes.
 	readBudget, receivedBytes int
+	blockingBytes             atomic.Int64
 	queue                     writeQueue
 	cork                      *cork // set by EnableCorking
 
@@ -185,8 +187,12 @@ func (c *Conn) writeBlocking(data []byte) (total int, err error) {
 		count, err = c.writer.transferBytes(c.raw.Write, data[total:])
 		total += count
 	}
+	c.blockingBytes.Add(int64(total))
 	return total, c.describeError("write", err)
 }
+
+// CountBlockingBytes returns the output before EnableWriteQueue, on Linux.
+func (c *Conn) CountBlockingBytes() int64 { return c.blockingBytes.Load() }
 
 // CloseWrite lets net/http deliver an error response before it closes a connection with unread input.
 func (c *Conn) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }

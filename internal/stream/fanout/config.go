@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tuvalo.example/spectator/internal/cluster/revocation"
+	"tuvalo.example/spectator/internal/netio/ackfilter"
 	"tuvalo.example/spectator/internal/node"
 	"tuvalo.example/spectator/protocol"
 )
@@ -77,6 +78,8 @@ type ListenerConfig struct {
 	Kind Kind
 	// TLS is nil for a plain listener.
 	TLS *tls.Config
+	// AckFilter may be nil. It must outlive the engine.
+	AckFilter *ackfilter.Filter
 	// CheckRequest judges the Host and Origin headers.
 	CheckRequest func(host, origin string) error
 	// Authorize, if not nil, checks a subscriber's credentials before Admit, and enables

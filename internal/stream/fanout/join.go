@@ -27,7 +27,7 @@ func (e *Engine) convertListenerConfig(config *ListenerConfig) listener.Config {
 		MaxMessageSize: limits.maxMessageSize,
 		Socket: socket.Options{
 			MaxUnsentBytes: limits.maxUnsentBytes, CongestionControl: e.config.CongestionControl,
-			AdaptsCongestionControl: e.adaptsCongestionControl(config.Kind),
+			AdaptsCongestionControl: e.adaptsCongestionControl(config.Kind), AckFilter: config.AckFilter,
 		},
 		Subscribe: func(request *listener.Request, accept *protocol.Accept) (listener.Session, error) {
 			s := newSession(e, config.Kind, request)

@@ -48,6 +48,7 @@ type engineCounters struct {
 	drops                   [scheduler.DropReasonCount]atomic.Uint64
 	closes                  [closeReasonCount]atomic.Uint64
 	ignoredKeyframeRequests atomic.Uint64
+	filteredViewers         atomic.Int64
 	sealedConnections       atomic.Uint64
 }
 
@@ -84,6 +85,8 @@ func (e *Engine) collectMetrics(metrics chan<- prometheus.Metric) {
 	}
 	emit(counter, "vaes_connections_total", "Accepted connections whose TLS records are encrypted with VAES.",
 		float64(e.counters.sealedConnections.Load()))
+	emit(gauge, "ack_filtered_viewers", "Viewers whose superseded TCP acknowledgements are dropped at --public-device.",
+		float64(e.counters.filteredViewers.Load()))
 	for reason, label := range closeReasonLabels {
 		emit(counter, "closes_total", "Ended subscriptions.",
 			float64(e.counters.closes[reason].Load()), "reason", label)

@@ -48,6 +48,8 @@ type session struct {
 	outputTruncated bool
 	// isSubjectRevoked makes the next run close the session. See revocation.go.
 	isSubjectRevoked bool
+	// isAckFiltered is the session's part of engineCounters.filteredViewers.
+	isAckFiltered bool
 	// These are what Subscribe has declared.
 	takesAudio, takesT2, acceptsReordering bool
 	class                                  deliveryClass
@@ -217,6 +219,7 @@ func (s *session) closeSocket(reason closeReason) {
 func (s *session) finish() {
 	s.updateViewing(s.engine.readClock())
 	s.publishDrops()
+	s.setAckFiltered(false)
 	s.setAudienceShare(scheduler.Status{})
 	s.engine.Controller.Release(&s.reservation)
 	s.engine.counters.closes[s.closeReason].Add(1)

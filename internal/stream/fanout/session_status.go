@@ -41,6 +41,7 @@ func (s *session) pollStatus(now time.Duration, snapshot *ring.Snapshot) {
 	if status.DeliveryChanged {
 		s.writeMessage(new(status.Delivery))
 	}
+	s.setAckFiltered(s.socket.UpdateAckFilter(now))
 	s.writePeerAnnouncement(now)
 	s.class = s.classifyDelivery(now, status.Delivery.Level)
 	s.publishDrops()
@@ -63,6 +64,15 @@ func (s *session) classifyDelivery(now time.Duration, level protocol.DeliveryLev
 		return classJoining
 	}
 	return classLive
+}
+
+func (s *session) setAckFiltered(isFiltered bool) {
+	if isFiltered && !s.isAckFiltered {
+		s.engine.counters.filteredViewers.Add(1)
+	} else if !isFiltered && s.isAckFiltered {
+		s.engine.counters.filteredViewers.Add(-1)
+	}
+	s.isAckFiltered = isFiltered
 }
 
 func (s *session) publishDrops() {

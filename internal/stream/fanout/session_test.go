@@ -46,7 +46,7 @@ func (f *fixture) newManualSession() *manualSession {
 		go func() { clientResult <- secureClient.Handshake() }()
 		testenv.RequireNoError(f.t, s.socket.AcceptTLS(serverTLS))
 		testenv.RequireNoError(f.t, <-clientResult)
-		s.socket.StartSealing()
+		s.socket.PrepareForViewer()
 	}
 	config := &ListenerConfig{Admit: f.engine.findTestStream}
 	testenv.RequireNoError(f.t, s.subscribe(clock.Now(), config, &protocol.Subscribe{Match: testMatch}, new(protocol.Accept), 0))

@@ -46,6 +46,9 @@ type handshake struct {
 func (s *Server) runHandshake(connection *net.TCPConn, config *Config) {
 	h := &handshake{server: s, config: config}
 	err := h.negotiate(connection)
+	if err != nil && h.socket != nil {
+		h.socket.StopAckFilter()
+	}
 	if errors.Is(err, errHandedOver) {
 		return
 	}
@@ -110,7 +113,7 @@ func (h *handshake) negotiate(connection *net.TCPConn) (err error) {
 		return err
 	}
 	if h.config.IsPublic {
-		h.socket.StartSealing()
+		h.socket.PrepareForViewer()
 	}
 	if err := h.upgradeToWebSocket(); err != nil {
 		return err

@@ -70,6 +70,7 @@ func (s *Socket) limitPacingRate(byteRate float64) {
 	}
 	limit, burstSize := uint64(math.MaxUint64), 0
 	if byteRate > 0 {
+		s.disarmAckFilter()
 		segmentCount := max(int(byteRate*maxBurstTime.Seconds())/s.tcp.segmentSize, minBurstSegmentCount)
 		limit, burstSize = uint64(byteRate), segmentCount*s.tcp.segmentSize
 	}

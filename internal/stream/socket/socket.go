@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tuvalo.example/spectator/internal/netio/ackfilter"
 	"tuvalo.example/spectator/internal/netio/rawsocket"
 	"tuvalo.example/spectator/internal/netio/tlsrecord"
 	"tuvalo.example/spectator/internal/stream/scheduler"
@@ -57,6 +58,7 @@ type Socket struct {
 	descriptor int
 	congestion congestionSelector
 	tcp        tcpState
+	acks       ackThinning
 	records    tlsrecord.Conn
 }
 
@@ -68,6 +70,8 @@ type Options struct {
 	CongestionControl string
 	// AdaptsCongestionControl chooses the algorithm by the path. It excludes CongestionControl.
 	AdaptsCongestionControl bool
+	// AckFilter may be nil. Otherwise Close or StopAckFilter must follow New.
+	AckFilter *ackfilter.Filter
 }
 
 // ConfigureListener sets the options that accepted sockets inherit.
@@ -91,6 +95,9 @@ func New(now time.Duration, connection net.Conn, options Options) (*Socket, erro
 	}
 	s := &Socket{Plaintext: raw, Wire: raw, raw: raw}
 	s.Control = s
+	if options.AckFilter != nil {
+		s.addFlow(options.AckFilter)
+	}
 	// Another goroutine may close connection at any time, so the descriptor is valid only within this call.
 	return s, controlDescriptor(raw, func(descriptor int) error {
 		s.descriptor = descriptor
@@ -112,10 +119,17 @@ func (s *Socket) AcceptTLS(config *tls.Config) (err error) {
 	return err
 }
 
-// StartSealing makes WritePlaintext use package tlsrecord, if the connection permits. It must precede the first write.
-func (s *Socket) StartSealing() { s.records.StartSealing() }
+// PrepareForViewer makes WritePlaintext use package tlsrecord, if the connection permits, and prepares UpdateAckFilter.
+// It must follow the read of the first request, which has acknowledged all output, and precede the answer.
+func (s *Socket) PrepareForViewer() {
+	s.records.StartSealing()
+	_ = controlDescriptor(s.raw, func(int) error { // if it fails, so does the answer
+		s.learnSequence()
+		return nil
+	})
+}
 
-// IsSealing reports whether StartSealing had an effect.
+// IsSealing reports whether package tlsrecord writes the records.
 func (s *Socket) IsSealing() bool { return s.records.IsSealing() }
 
 // GetRawConn returns Wire, for a caller that takes the connection over. A model has none.
@@ -154,6 +168,7 @@ func (s *Socket) GetOutputOffset() int64 { return s.WrittenBytes + int64(s.Backl
 func (s *Socket) Flush() (byteCount int, err error) {
 	pendingBytes := s.BacklogBytes + len(*s.batch)
 	s.tcp = tcpState{}
+	s.announceWrite(pendingBytes)
 	if err := s.Wire.Flush(); err != nil {
 		return 0, err
 	}
@@ -166,7 +181,10 @@ func (s *Socket) Flush() (byteCount int, err error) {
 func (s *Socket) CloseWrite() { _ = unix.Shutdown(s.descriptor, unix.SHUT_WR) }
 
 // Close resets the connection.
-func (s *Socket) Close() { _ = s.Wire.Close() }
+func (s *Socket) Close() {
+	s.StopAckFilter()
+	_ = s.Wire.Close()
+}
 
 // controlDescriptor calls operation with the descriptor of a connection or listener.
 func controlDescriptor(owner syscall.Conn, operation func(descriptor int) error) error {

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tuvalo.example/spectator/internal/netio/ackfilter"
 	"tuvalo.example/spectator/internal/stream/scheduler"
 )
 
@@ -27,7 +28,18 @@ func (s *Socket) CountUnsentBytes(time.Duration) (int, error) {
 type (
 	congestionSelector struct{}
 	tcpState           struct{}
+	ackThinning        struct{}
 )
+
+func (*Socket) addFlow(*ackfilter.Filter) {}
+func (*Socket) learnSequence()            {}
+func (*Socket) announceWrite(int)         {}
+
+// StopAckFilter does nothing, because only Linux has the filter.
+func (*Socket) StopAckFilter() {}
+
+// UpdateAckFilter returns false.
+func (*Socket) UpdateAckFilter(time.Duration) bool { return false }
 
 func (*Socket) selectInitialAlgorithm(time.Duration) {}
 

@@ -45,12 +45,14 @@ type tcpState struct {
 	readTime time.Duration
 	// hasLeftSlowStart is false during a retransmission timeout, which may prove spurious.
 	hasLeftSlowStart bool
-	segmentSize      int
+	// allowsThinning is true while no loss is being repaired, and SACK would show the next.
+	allowsThinning               bool
+	segmentSize, sendWindowBytes int
 	scheduler.TransportState
 }
 
 func newTCPState(now time.Duration, info *unix.TCPInfo) tcpState {
-	const stateLoss = 4 // TCP_CA_Loss
+	const stateOpen, stateLoss, optionSACK = 0, 4, 2 // TCP_CA_Open, TCP_CA_Loss and TCPI_OPT_SACK
 	unacknowledgedBytes := max(int(info.Bytes_sent-info.Bytes_retrans)-int(info.Bytes_acked), 0)
 	heldBytes := min(int(info.Sacked*info.Snd_mss), unacknowledgedBytes)
 	// A retransmission is no loss if the peer reported it as a duplicate.
@@ -63,7 +65,8 @@ func newTCPState(now time.Duration, info *unix.TCPInfo) tcpState {
 		PacketCount: info.Delivered + lossCount, LossCount: lossCount,
 	}}
 	state.hasLeftSlowStart = info.Snd_ssthresh < math.MaxInt32 && info.Ca_state != stateLoss
-	state.segmentSize = max(int(info.Snd_mss), 1)
+	state.allowsThinning = info.Ca_state == stateOpen && info.Sacked == 0 && info.Options&optionSACK != 0
+	state.segmentSize, state.sendWindowBytes = max(int(info.Snd_mss), 1), min(state.WindowBytes, int(info.Snd_wnd))
 	return state
 }
 
