@@ -83,6 +83,7 @@ func (l *loop) runSessions(start time.Duration) (drained bool) {
 		if hasTimedOut {
 			l.engine.Controller.ShedOverdue(&l.table.slots[index].session.reservation)
 		}
+		l.table.prefetchNextSession()
 		l.runSlot(now, index)
 	}
 	l.workspace.busyTime.Add(int64(now - start))
@@ -107,6 +108,7 @@ func (l *loop) runSlot(now time.Duration, index slotIndex) {
 		l.table.queue.setRank(index, s.id)
 	}
 	if s.stream != stream { // a standby has resumed
+		l.table.recordMemory(index)
 		l.table.leaveGroup(index, stream)
 		l.table.joinGroup(index, s.stream)
 	}

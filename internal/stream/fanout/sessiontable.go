@@ -59,6 +59,7 @@ type sessionTable struct {
 	spareInbox []tableTask
 	poller     *rawsocket.Poller
 	slots      []slot
+	memories   []slotMemory // by slot index
 	freeSlots  []slotIndex
 	queue      runQueue
 }
@@ -140,9 +141,10 @@ func (t *sessionTable) addSession(now time.Duration, s *session) slotIndex {
 	if last := len(t.freeSlots) - 1; last >= 0 {
 		index, t.freeSlots = t.freeSlots[last], t.freeSlots[:last]
 	} else {
-		t.slots = append(t.slots, slot{})
+		t.slots, t.memories = append(t.slots, slot{}), append(t.memories, slotMemory{})
 	}
 	t.slots[index] = slot{session: s, schedule: schedule{wakeTime: scheduler.Never, priority: getPriority(s)}}
+	t.recordMemory(index)
 	t.joinGroup(index, s.stream)
 	t.addEvents(now, index, 0)
 	t.checkSubject(now, index)
@@ -153,6 +155,7 @@ func (t *sessionTable) addSession(now time.Duration, s *session) slotIndex {
 func (t *sessionTable) removeSession(index slotIndex) {
 	s := t.slots[index].session
 	t.slots[index] = slot{schedule: schedule{wakeTime: scheduler.Never}}
+	t.recordMemory(index)
 	t.freeSlots = append(t.freeSlots, index)
 	t.sessionCount.Add(-1)
 	s.finish()

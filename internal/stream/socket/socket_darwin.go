@@ -28,7 +28,7 @@ func (s *Socket) CountUnsentBytes(time.Duration) (int, error) {
 type (
 	congestionSelector struct{}
 	tcpState           struct{}
-	ackThinning        struct{}
+	ackThinning        struct{ flow *ackfilter.Flow }
 )
 
 func (*Socket) addFlow(*ackfilter.Filter) {}
