@@ -102,7 +102,7 @@ func (l *loop) runSlot(now time.Duration, index slotIndex) {
 	}
 	slot.events, slot.schedule = 0, schedule{
 		wakeTime: s.getWakeTime(), priority: getPriority(s),
-		ignoresFrames: s.phase != phasePlaying || s.subscriber.WaitsForAck(),
+		ignoresFrames: s.phase != phasePlaying || s.subscriber.WaitsForAck(), followsPlan: s.followsPlan,
 	}
 	if s.phase == phasePlaying && s.lastFrameAge != protocol.MaxFrameAge { // answers and first frames precede backlogs
 		l.table.queue.setRank(index, s.id)

@@ -44,6 +44,8 @@ type session struct {
 	sentEndCount uint32
 	// caughtUp is true if the last run left no frame to send.
 	caughtUp bool
+	// followsPlan is true if the last run left a viewer at the live edge of a busy node. See writeplan.go.
+	followsPlan bool
 	// outputTruncated is true if the last run stopped at maxWriteSize.
 	outputTruncated bool
 	// isSubjectRevoked makes the next run close the session. See revocation.go.
@@ -174,6 +176,7 @@ func (s *session) run(now time.Duration, w *workspace, events rawsocket.Readines
 	if s.phase == phaseClosing && (now >= s.phaseTime+listener.CloseTimeout || s.engine.isClosed()) {
 		s.closeSocket(s.closeReason)
 	}
+	s.followsPlan = s.canFollowPlan()
 }
 
 // hasPendingWork reports whether the last run stopped only to let other sessions run.
@@ -187,6 +190,9 @@ func (s *session) getWakeTime() time.Duration {
 	}
 	if s.phase == phaseStandby {
 		return s.phaseTime + standbyTimeout
+	}
+	if s.followsPlan { // its next write polls the status, and replaces the heartbeat
+		return min(wakeTime, s.lastOutputTime+max(maxPlannedSilence, s.engine.config.CoalesceDelay), s.nextSendTime)
 	}
 	return min(wakeTime, s.getHeartbeatTime(), s.nextSendTime, s.nextStatusTime+statusSlack)
 }

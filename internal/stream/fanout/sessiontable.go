@@ -18,6 +18,8 @@ type schedule struct {
 	priority priority
 	// ignoresFrames is true if a new frame is no reason to run.
 	ignoresFrames bool
+	// followsPlan is true if a new frame or input is no reason to run before the next planned write.
+	followsPlan bool
 }
 
 // slot is what a table needs to schedule a session. Slots are contiguous, so a tick
@@ -82,8 +84,8 @@ func (t *sessionTable) runTasks(now time.Duration) {
 }
 
 // handleChanges enqueues the members. Frames that arrive while one waits leave in the same
-// write. So an idle loop writes each frame at once, and a busy one only as planned.
-// With Config.CoalesceDelay, an idle loop follows the plan too.
+// write. So an idle loop writes each frame at once, and one that is behind only as planned.
+// On a busy node, or with Config.CoalesceDelay, an idle loop follows the plan too.
 func (g *streamGroup) handleChanges(now time.Duration) {
 	t, changes, fixedHold := g.table, streamChange(g.changes.Swap(0)), g.stream.engine.config.CoalesceDelay
 	if changes == audioAppended {
@@ -101,7 +103,7 @@ func (g *streamGroup) handleChanges(now time.Duration) {
 		case changes == frameAppended && slot.ignoresFrames:
 		case slot.priority == priorityEarly && g.plan.isDue(index):
 			t.queue.push(now, index, priorityDue)
-		case changes == frameAppended && slot.priority == priorityEarly && fixedHold > 0:
+		case changes == frameAppended && slot.priority == priorityEarly && (fixedHold > 0 || slot.followsPlan):
 		default:
 			t.addEvents(now, index, 0)
 		}
@@ -112,7 +114,9 @@ func (g *streamGroup) handleChanges(now time.Duration) {
 func (t *sessionTable) pollSockets(now time.Duration) {
 	for _, event := range t.poller.PollEvents(len(t.slots)) {
 		// A closed socket stays registered while a forked child holds its descriptor.
-		if t.slots[event.Fd].session != nil {
+		if slot := &t.slots[event.Fd]; slot.followsPlan {
+			slot.events |= rawsocket.Readiness(event.Events)
+		} else if slot.session != nil {
 			t.addEvents(now, slotIndex(event.Fd), rawsocket.Readiness(event.Events))
 		}
 	}

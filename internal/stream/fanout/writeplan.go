@@ -10,6 +10,16 @@ import (
 // At 30 frames per second a write then has three, the first of which has waited 67 ms.
 const maxPlannedHold = 75 * time.Millisecond
 
+// maxPlannedSilence exceeds the time between two planned writes, and is half of a viewer's silence timeout.
+const maxPlannedSilence = 150 * time.Millisecond
+
+// canFollowPlan reports whether the session should run only for its planned writes. An early write
+// would use idle time, but the acknowledgements that it causes would delay the writes that are due.
+func (s *session) canFollowPlan() bool {
+	return s.phase == phasePlaying && s.class == classLive && s.caughtUp && s.engine.status.Load().IsBusy &&
+		!s.socket.IsBlocked() && !s.hasPendingWork() && s.subscriber.IsFull() && !s.subscriber.WaitsForAck()
+}
+
 // writePlan says for which viewers of a stream a write is due. For each, that is once in framesPerWrite
 // frames. A viewer's slot gives its phase, so every frame is due for an equal share of the audience.
 type writePlan struct {

@@ -92,6 +92,8 @@ type Status struct {
 	Lacking Resource
 	// Utilizations counts subscribers only, because standbys and replays yield to them.
 	Utilizations [ResourceCount]float64
+	// IsBusy says that the CPU is loaded enough for work to be batched and postponed, at a cost in latency.
+	IsBusy bool
 	// SuspectsUplink asks for a Verdict after every write.
 	SuspectsUplink bool
 	// UplinkRate is the uplink's capacity in bytes per second, or 0 if it is unknown.
@@ -228,7 +230,7 @@ func (c *Controller) GetStatus() Status {
 	load := c.sumSubscribers()
 	lacking, isFull := c.findRefusal(NewViewer, load, c.getViewerDemand(0))
 	status := Status{
-		Lacking: lacking, Utilizations: c.getUtilizations(load),
+		Lacking: lacking, Utilizations: c.getUtilizations(load), IsBusy: c.cpu.isBusy,
 		SuspectsUplink: c.uplink.isSuspect(), UplinkRate: c.getUplinkRate(), ReplayRate: c.getReplayRate(),
 		ViewerCount: int(load.viewerCount), RelayCount: c.relays.members.Len(), StandbyCount: int(c.standbyCount),
 		ReplayCount:   int(c.replays.total.descriptorCount),

@@ -42,6 +42,9 @@ const (
 	trustedShare = 0.5
 	// Time beyond maxCostRatio times the unmeasured cost is not that of the counted work, as on an idle node.
 	maxCostRatio = 2
+	// From busyUtilization on, a write for each frame would leave the core no idle time. A node is busy
+	// from then until it falls below relaxedUtilization.
+	busyUtilization, relaxedUtilization = 0.5, 0.4
 	// delaySampleCount makes the run queue's delay a median over one second, which a burst does not raise.
 	delaySampleCount = int(time.Second / UpdateInterval)
 )
@@ -64,6 +67,7 @@ type cpuModel struct {
 	fullCost learnedLimit
 	delay    *utilization.DelayFilter
 	stall    stall.Detector
+	isBusy   bool
 
 	// These are recent averages. The costs are in cores: actualCost is the relative cost of the work that
 	// was done, and batchedCost that of the same work without the writes that batching would save.
@@ -100,6 +104,9 @@ func (c *Controller) UpdateCPU(now time.Duration, sample CPUSample) {
 	m.updateCostFactor(coreCount)
 	// A larger change than headroom is no such variation.
 	m.costFactor = min(max(m.costFactor, utilization.GetRatio(coreCount, m.fullCost.get(now))), headroom*m.costFactor)
+	share := utilization.GetRatio(m.getCoreCount(load), coreCount)
+	// Viewers that wait for a match reserve the CPU, but leave it idle.
+	m.isBusy = share >= relaxedUtilization && (m.isBusy || min(share, m.busyShare) >= busyUtilization)
 }
 
 func (m *cpuModel) addSample(sample CPUSample, load demand) {
