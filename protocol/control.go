@@ -211,6 +211,8 @@ type Delivery struct {
 	AckIntervalMillis int           `json:"ack_interval_ms"`
 	// LinkKbps is a coarse estimate of a viewer's link rate, or 0 if it is in doubt.
 	LinkKbps int `json:"link_kbps,omitempty"`
+	// Busy asks the viewer to replace a lost standby more slowly.
+	Busy bool `json:"busy,omitempty"`
 }
 
 // Pause stops frames. A paused subscriber gets a Heartbeat every second and when

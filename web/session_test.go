@@ -351,7 +351,7 @@ func (p *pair) drawMessage(random *rand.Rand) protocol.Message {
 		messages = append(messages, abandoned, p.newChunk(protocol.FrameKind(random.IntN(4)), drawDuration(random, 3000)),
 			&protocol.StreamConfig{Epoch: 1, BitrateKbps: random.IntN(10), Audio: p.getAudioConfig()}, &protocol.Heartbeat{Newest: recent}, &protocol.Delivery{
 				Level:             []protocol.DeliveryLevel{protocol.LevelFull, protocol.LevelFull, protocol.LevelKeyframes, protocol.LevelTooSlow}[random.IntN(4)],
-				AckIntervalMillis: random.IntN(300), LinkKbps: random.IntN(50),
+				AckIntervalMillis: random.IntN(300), LinkKbps: random.IntN(50), Busy: random.IntN(2) == 0,
 			})
 	} else {
 		messages = append(messages, &protocol.KeyframeRequest{After: recent}, &protocol.Bitrate{TargetKbps: 1000 + 500*random.IntN(3)},

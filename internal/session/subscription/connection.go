@@ -187,7 +187,7 @@ func (s *Session) receiveControl(now time.Duration, c *connection, data []byte) 
 			c.lag.recordPong(*message, s.config.SourceIsOrigin)
 		}
 	case *protocol.Delivery:
-		c.level, s.linkKbps = message.Level, message.LinkKbps
+		c.level, s.linkKbps, s.isRelayBusy = message.Level, message.LinkKbps, message.Busy
 		c.ackInterval = time.Duration(message.AckIntervalMillis) * time.Millisecond
 		if c.level == protocol.LevelTooSlow {
 			s.playback.markTooSlow()

@@ -30,6 +30,8 @@ const (
 	// doubles while standbys fail.
 	standbyDelay    = 9 * time.Second
 	maxStandbyDelay = 72 * time.Second
+	// busyStandbyDelay applies after a Delivery with Busy, because the other relays are about as busy.
+	busyStandbyDelay = 4 * standbyDelay
 	// A standby that ends with overloaded counts as overloadFailureCount failures. Tickets spread
 	// the load evenly, so the other relays are probably busy too.
 	overloadFailureCount = 4
@@ -237,6 +239,8 @@ func (s *Session) drawStandbyDelay() time.Duration {
 	delay := standbyDelay
 	if s.current.clock.MinRTT() > distantRoundTrip {
 		delay = distantStandbyDelay
+	} else if s.isRelayBusy {
+		delay = busyStandbyDelay
 	}
 	delay = min(delay<<min(max(s.standbyBackoff.count-1, 0), maxExponent), maxStandbyDelay)
 	return delay - time.Duration(s.random.Int64N(int64(delay-delay/8)))

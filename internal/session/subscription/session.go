@@ -74,8 +74,9 @@ type Session struct {
 	identity
 	cursor         protocol.Cursor
 	newestKeyframe protocol.FrameID
-	linkKbps       int // of the latest Delivery
-	bitrateKbps    int // of the latest StreamConfig
+	linkKbps       int  // of the latest Delivery
+	isRelayBusy    bool // of the latest Delivery
+	bitrateKbps    int  // of the latest StreamConfig
 	feedLimit      int
 	finished       bool
 

@@ -38,7 +38,9 @@ func (s *session) pollStatus(now time.Duration, snapshot *ring.Snapshot) {
 		s.closeSocket(closedStalled)
 		return
 	}
-	if status.DeliveryChanged {
+	status.Delivery.Busy = s.kind == Viewers && s.engine.status.Load().IsBusy
+	if status.DeliveryChanged || status.Delivery.Busy != s.sentBusy {
+		s.sentBusy = status.Delivery.Busy
 		s.writeMessage(new(status.Delivery))
 	}
 	s.setAckFiltered(s.socket.UpdateAckFilter(now))

@@ -39,6 +39,8 @@ const REDIAL_TIMEOUT = SECOND;
  * the storm that a failover causes. The delay doubles while standbys fail.
  */
 const STANDBY_DELAY = 9 * SECOND;
+/** It applies after a Delivery with `busy`, because the other relays are about as busy. */
+const BUSY_STANDBY_DELAY = 4 * STANDBY_DELAY;
 const DISTANT_STANDBY_DELAY = 500 * MILLISECOND;
 const MAX_STANDBY_DELAY = 72 * SECOND;
 /**
@@ -49,6 +51,8 @@ const OVERLOAD_FAILURE_COUNT = 4;
 
 export class RelayDialer {
   tickets = new TicketSchedule();
+  /** Of the latest Delivery. */
+  isRelayBusy = false;
 
   #connections;
   /** @type {{endpoint: Endpoint, failedAt: number}[]} */
@@ -180,7 +184,8 @@ export class RelayDialer {
       this.#hasPlannedStandby = true;
       standby.dueAt = now;
     } else if (standby.dueAt === Infinity) {
-      const initialDelay = current.isDistant ? DISTANT_STANDBY_DELAY : STANDBY_DELAY;
+      const nearDelay = this.isRelayBusy ? BUSY_STANDBY_DELAY : STANDBY_DELAY;
+      const initialDelay = current.isDistant ? DISTANT_STANDBY_DELAY : nearDelay;
       const delay = Math.min(initialDelay * 2 ** Math.max(standby.count - 1, 0), MAX_STANDBY_DELAY);
       standby.dueAt = now + delay - Math.floor(Math.random() * (delay - delay / 8));
     }
