@@ -42,6 +42,9 @@ func (c *Conn) EnableWriteQueue(limit int) {
 // TLS records with one system call. One goroutine at a time may use such a connection.
 func (c *Conn) BeginBatch(buffer *[]byte) { *buffer, c.queue.batch = (*buffer)[:0], buffer }
 
+// EndBatch makes Write send or queue again. It discards what has not been flushed.
+func (c *Conn) EndBatch() { c.queue.batch = nil }
+
 // Flush sends the queue and then the batch, queues what remains, and empties the batch.
 func (c *Conn) Flush() error {
 	_, err := c.writeOrQueue(*c.queue.batch)

@@ -149,6 +149,7 @@ func (s *session) run(now time.Duration, w *workspace, events rawsocket.Readines
 	s.ready |= events
 	s.workspace = w
 	s.socket.BeginBatch(&w.output)
+	defer s.socket.EndBatch()
 	defer s.recordUplinkUse(now, s.socket.GetOutputOffset())
 	s.nextSendTime, s.outputTruncated = scheduler.Never, false
 	s.enforceFrameDeadline(now)

@@ -173,3 +173,13 @@ func FuzzSessionInput(fuzzer *testing.F) {
 		m.run(clock.Now()+statusInterval, m.workspace, 0)
 	})
 }
+
+func TestOutputBetweenRunsStaysOutOfTheSharedBuffer(t *testing.T) {
+	runVariants(t, Config{}, func(t *testing.T, f *fixture) {
+		m := f.newManualSession()
+		m.run(clock.Now(), m.workspace, 0)
+		m.socket.WritePlaintext(wsframe.AppendFrame(nil, ws.OpPong, []byte("between runs")))
+		requireEqual(t, "bytes in the workspace", len(m.workspace.output), 0)
+		requireEqual(t, "payload", string(m.client.readWebSocketFrame(ws.OpPong)), "between runs")
+	})
+}

@@ -91,7 +91,7 @@ type virtualConnection struct {
 	input         bytes.Buffer
 	isPeerClosed  bool
 	receivedBytes int
-	batch         *[]byte // nil during the handshake
+	batch         *[]byte // nil outside a run
 }
 
 func (c *virtualConnection) Read(buffer []byte) (int, error) {
@@ -135,6 +135,7 @@ func (c *virtualConnection) ControlTransport(control scheduler.TransportControl)
 }
 
 func (c *virtualConnection) BeginBatch(buffer *[]byte) { *buffer, c.batch = (*buffer)[:0], buffer }
+func (c *virtualConnection) EndBatch()                 { c.batch = nil }
 func (c *virtualConnection) SetReadBudget(int)         { c.receivedBytes = 0 }
 func (c *virtualConnection) CountReceivedBytes() int   { return c.receivedBytes }
 func (*virtualConnection) CountQueuedBytes() int       { return 0 }

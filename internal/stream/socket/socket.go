@@ -26,6 +26,7 @@ type Wire interface {
 	SetReadBudget(byteCount int)
 	CountReceivedBytes() int
 	BeginBatch(buffer *[]byte)
+	EndBatch()
 	Flush() error
 	CountQueuedBytes() int
 }
@@ -142,13 +143,20 @@ func (s *Socket) EnablePolling() (descriptor int, err error) {
 	return s.descriptor, err
 }
 
-// BeginBatch empties *buffer, which then collects the output until Flush.
+// BeginBatch empties *buffer, which then collects the output for each Flush. EndBatch must precede
+// any other use of the buffer.
 func (s *Socket) BeginBatch(buffer *[]byte) {
 	s.batch = buffer
 	s.Wire.BeginBatch(buffer)
 }
 
-// WritePlaintext appends data to the batch, or writes it during the handshake. TLS fails only after
+// EndBatch gives the buffer back. Output that has not been flushed is lost, so then Close must follow.
+func (s *Socket) EndBatch() {
+	s.batch = nil
+	s.Wire.EndBatch()
+}
+
+// WritePlaintext appends data to the batch, or writes it if there is none. TLS fails only after
 // it has sent an alert, and then a read has failed too.
 func (s *Socket) WritePlaintext(data []byte) {
 	if s.batch != nil && s.records.IsSealing() {
@@ -161,7 +169,7 @@ func (s *Socket) WritePlaintext(data []byte) {
 // IsBlocked reports whether the kernel has refused output.
 func (s *Socket) IsBlocked() bool { return s.BacklogBytes > 0 }
 
-// GetOutputOffset returns the value that WrittenBytes has once all output is written.
+// GetOutputOffset returns the value that WrittenBytes has once all output is written. It requires a batch.
 func (s *Socket) GetOutputOffset() int64 { return s.WrittenBytes + int64(s.BacklogBytes+len(*s.batch)) }
 
 // Flush gives the backlog and the batch to the kernel, and returns how much it accepted. The rest is the new backlog.

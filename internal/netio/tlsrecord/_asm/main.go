@@ -3,13 +3,13 @@
 // No branch and no address depends on a key or on the data, only on the record's length.
 //
 // GHASH (NIST SP 800-38D, section 6.4) works on byte-reversed blocks, in which a carry-less product is the field's
-// product times x. The powers of H cancel that factor (see newKey), and two folds by the constant 0xc2 << 56 reduce it.
+// product times x. The powers of H cancel that factor (see gcmKey.setKey), and two folds by the constant 0xc2 << 56 reduce it.
 // This is the POLYVAL form of RFC 8452, appendix A.
 package main
 
 import (
-	. "github.com/mmcloughlin/avo/build"
-	. "github.com/mmcloughlin/avo/operand"
+	. "github.com/mmcloughlin/avo/build"   //nolint:revive,staticcheck // instructions then read as assembly
+	. "github.com/mmcloughlin/avo/operand" //nolint:revive,staticcheck // so do their operands
 	"github.com/mmcloughlin/avo/reg"
 )
 
@@ -19,7 +19,7 @@ const (
 	vectorCount = 4
 	groupSize   = vectorCount * vectorSize
 	roundCount  = 10
-	// These are offsets in type key, whose powers come first.
+	// These are offsets in type gcmKey, whose powers come first.
 	firstPowerOffset, roundKeysOffset = groupSize - blockSize, groupSize
 	// prefetchDistance covers the latency of a frame that has left the core's cache.
 	prefetchDistance = 4 * groupSize
