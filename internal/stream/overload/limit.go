@@ -11,6 +11,8 @@ const (
 	// A queue shows again before frames are lost, so its limit may soon expire. A policer shows only by losing them.
 	queueDoublingTime   = 20 * time.Second
 	policerDoublingTime = 5 * time.Minute
+	// Random loss says nothing about the capacity once it has ended.
+	randomLossDoublingTime = time.Second
 	// After lifetimeRatio times its doubling time, a limit has grown beyond any machine.
 	lifetimeRatio = 4
 )

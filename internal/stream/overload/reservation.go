@@ -142,7 +142,11 @@ func (c *Controller) hasReplayRoom(extraCount int64) bool {
 func (c *Controller) getReplayRate() float64 {
 	load := c.sumSubscribers()
 	byteRate := (c.limits.CoreCount/headroom - c.cpu.getCoreCount(load)) / (c.cpu.costFactor * relativeCosts[ReplayBytes])
-	for _, limit := range []float64{c.getUplinkRate() / headroom, float64(c.limits.EgressRate)} {
+	uplinkRate := c.getUplinkRate()
+	if load.byteRate == 0 { // a learned limit protects subscribers, whereas replays adapt to the link by themselves
+		uplinkRate = float64(c.limits.DeviceRate)
+	}
+	for _, limit := range []float64{uplinkRate / headroom, float64(c.limits.EgressRate)} {
 		if limit > 0 {
 			byteRate = min(byteRate, limit-float64(load.byteRate))
 		}

@@ -25,6 +25,10 @@ const (
 	maxBriefChange = 1.05
 	// minPolicedLossRatio exceeds the random loss of a link that can carry a whole stream.
 	minPolicedLossRatio = 0.05
+	// Losses are no policer's if less than half of its rate passes in minRefutingWindowCount lossy windows in a row.
+	minRefutingWindowCount = 3
+	// An episode of losses ends after maxLossPause without a lossy window.
+	maxLossPause = 2 * time.Second
 	// lossTimeConstant exceeds a retransmission timeout.
 	lossTimeConstant = 500 * time.Millisecond
 )
@@ -140,7 +144,31 @@ type uplinkModel struct {
 	// backlogBytes were due in that period and not sent. policedTime is 0 until they are a queue.
 	backlogBytes float64
 	policedTime  time.Duration
+	episode      lossEpisode
 }
+
+// lossEpisode tests whether losses depend on the load. A policer passes the same rate after viewers have been shed,
+// whereas under random loss each viewer that leaves takes its share of the rate along.
+type lossEpisode struct {
+	// policedRate is the highest estimate in the episode, and lossyAt the end of its latest lossy window.
+	policedRate     float64
+	lossyAt         time.Duration
+	slowWindowCount int
+}
+
+func (e *lossEpisode) addLossyWindow(start, end UplinkCounters) {
+	if start.At-e.lossyAt > maxLossPause {
+		*e = lossEpisode{}
+	}
+	e.lossyAt = end.At
+	if float64(end.SentBytes-start.SentBytes) < e.policedRate/2*(end.At-start.At).Seconds() {
+		e.slowWindowCount++
+	} else if !e.isRandom() {
+		e.slowWindowCount = 0
+	}
+}
+
+func (e *lossEpisode) isRandom() bool { return e.slowWindowCount >= minRefutingWindowCount }
 
 // AddProbe takes a probe that has just been answered. counters are the present ones.
 func (c *Controller) AddProbe(probe Probe, counters UplinkCounters) {
@@ -172,6 +200,10 @@ func (m *uplinkModel) update(counters UplinkCounters, load demand) time.Duration
 func (m *uplinkModel) measurePolicer(start, end UplinkCounters, load demand) {
 	isDelayed, isLossy := end.getMajoritySince(start)
 	m.policedTime = 0
+	if isLossy {
+		m.episode.addLossyWindow(start, end)
+		defer m.shortenRefutedLimit(end.At)
+	}
 	if !isLossy || load.viewerCount < minAffectedCount {
 		m.lossPeriod, m.backlogBytes = nil, 0
 		return
@@ -183,7 +215,14 @@ func (m *uplinkModel) measurePolicer(start, end UplinkCounters, load demand) {
 	byteRate := float64(end.SentBytes-m.lossPeriod[0].SentBytes) / elapsed.Seconds()
 	if elapsed >= lastingDelay && isDelayed && byteRate > 0 && m.backlogBytes >= byteRate*queueDelay.Seconds() {
 		m.capacity = learnedLimit{value: byteRate, learnedAt: end.At, doublingTime: policerDoublingTime}
-		m.policedTime = elapsed
+		m.policedTime, m.episode.policedRate = elapsed, max(m.episode.policedRate, byteRate)
+	}
+}
+
+// shortenRefutedLimit keeps a limit that random loss has caused only while that loss lasts.
+func (m *uplinkModel) shortenRefutedLimit(now time.Duration) {
+	if m.episode.isRandom() {
+		m.capacity = learnedLimit{value: m.capacity.value, learnedAt: now, doublingTime: randomLossDoublingTime}
 	}
 }
 

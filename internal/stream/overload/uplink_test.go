@@ -18,6 +18,8 @@ type network struct {
 	// foreignDelay is that of a queue that only the probes meet, and verdict, unless Prompt, that of all viewers.
 	foreignDelay time.Duration
 	verdict      Verdict
+	// randomLossShare, unless 0, is the part of its stream that each viewer's TCP passes under random loss.
+	randomLossShare float64
 
 	backlog   float64 // in bytes
 	counters  UplinkCounters
@@ -66,6 +68,9 @@ func (n *network) transmit() {
 		if verdict == Delayed {
 			verdict = Policed
 		}
+	}
+	if n.randomLossShare > 0 {
+		written, verdict = written*n.randomLossShare, Policed
 	}
 	n.counters.At, n.counters.SentBytes = n.now, n.counters.SentBytes+int64(written)
 	n.counters.Verdicts[verdict] += int64(len(n.viewers))
@@ -187,4 +192,32 @@ func TestBriefQueuesKeepALimitFromExpiring(t *testing.T) {
 	n.viewers = n.viewers[:30]
 	n.advance(time.Minute, 0)
 	requireBetween(t, "estimate in viewers", n.getEstimate(), 145, 210)
+}
+
+func TestLimitThatRandomLossCausedEndsWithIt(t *testing.T) {
+	for _, viewerCount := range []int{20, 1000} {
+		n := newNetwork(100_000, viewerCount)
+		n.advance(2500*time.Millisecond, 0)
+		n.randomLossShare = 0.15
+		n.advance(4600*time.Millisecond, 0)
+		requireBetween(t, "estimate during the loss", n.getEstimate(), 0.1, 0.3*float64(viewerCount))
+		n.randomLossShare = 0
+		n.advance(5*time.Second, 0)
+		requireBetween(t, "estimate after the loss", n.getEstimate(), 0, 0)
+		requireBetween(t, "new viewers", len(admitViewers(n.Controller, NewViewer, viewerCount)), viewerCount, viewerCount)
+	}
+}
+
+func TestPolicerIsRememberedButLimitsNoReplayWithoutSubscribers(t *testing.T) {
+	n := newNetwork(10_000, 100)
+	n.limits.CoreCount = 1000
+	n.advance(2500*time.Millisecond, 0)
+	n.capacity, n.isPolicer = 60, true
+	n.advance(time.Minute, 0)
+	requireBetween(t, "estimate", n.getEstimate(), 55, 66)
+	requireBetween(t, "replay rate beside viewers", n.GetStatus().ReplayRate/DefaultByteRate, 0, 10)
+	for _, r := range n.viewers {
+		n.Release(r)
+	}
+	requireBetween(t, "replay rate without viewers", n.GetStatus().ReplayRate/DefaultByteRate, 10_000, 1e9)
 }
