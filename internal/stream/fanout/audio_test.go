@@ -17,6 +17,8 @@ import (
 type countingSocket struct {
 	writeCount, audioFrameCount int
 	chunkBytes                  uint64
+	// isBusy is that of the latest Delivery.
+	isBusy bool
 }
 
 func (s *countingSocket) Transmit(wire []byte) {
@@ -24,6 +26,9 @@ func (s *countingSocket) Transmit(wire []byte) {
 	decoder := wsframe.NewDecoder(ws.StateClientSide, protocol.MaxMessageSize)
 	decoder.AddInput(bytes.Clone(wire))
 	for _, message, err := decoder.DecodeFrame(); err == nil; _, message, err = decoder.DecodeFrame() {
+		if protocol.GetType(message) == protocol.TypeDelivery {
+			s.isBusy = bytes.Contains(message, []byte(`"busy":true`))
+		}
 		if protocol.GetType(message) != protocol.TypeChunk {
 			continue
 		}
@@ -41,10 +46,11 @@ func (*countingSocket) ControlTransport(scheduler.TransportControl) {}
 func (*countingSocket) Reset()                                      {}
 
 // countWrites serves one fast viewer for 10 s, and counts the last 5 s. videoInterval applies to those.
-func countWrites(tracks []protocol.Track, videoInterval time.Duration) (socket countingSocket) {
+func countWrites(tracks []protocol.Track, videoInterval time.Duration, prepare func(*VirtualEngine)) (socket countingSocket) {
 	const audioInterval, ackInterval, warmup = 20 * time.Millisecond, 110 * time.Millisecond, 5 * time.Second
 	var now time.Duration
 	engine := NewVirtual("relay-0", func() time.Duration { return now })
+	prepare(engine)
 	stream := engine.NewStream(testMatch, StreamHooks{OnKeyframeRequest: func(protocol.FrameID, bool) {}})
 	stream.SetConfig(protocol.StreamConfig{Epoch: 1, BitrateKbps: 200, Audio: protocol.AudioConfig{Codec: "opus"}})
 	receive := engine.Accept(&socket, &ListenerConfig{
@@ -81,7 +87,8 @@ func countWrites(tracks []protocol.Track, videoInterval time.Duration) (socket c
 
 func TestAudioSharesTheWritesOfVideoAndHeartbeats(t *testing.T) {
 	for _, videoInterval := range []time.Duration{33 * time.Millisecond, time.Hour} {
-		videoOnly, both := countWrites(nil, videoInterval), countWrites([]protocol.Track{protocol.TrackAudio}, videoInterval)
+		videoOnly := countWrites(nil, videoInterval, func(*VirtualEngine) {})
+		both := countWrites([]protocol.Track{protocol.TrackAudio}, videoInterval, func(*VirtualEngine) {})
 		// Without video, audio may leave 5 ms before the heartbeat would.
 		maxWriteCount := videoOnly.writeCount
 		if videoInterval == time.Hour {

@@ -201,3 +201,25 @@ func TestFullNodeDoesNotAdmitInEachFastSecond(t *testing.T) {
 		requireBetween(t, "shed viewers", m.shedCount, 0, 0)
 	})
 }
+
+func TestNodeIsBusyFromHalfOfItsCapacityButNotForWaitingViewers(t *testing.T) {
+	runOnMachines(t, func(t *testing.T, m *machine) {
+		capacity := m.getCapacity(time.Second / fullLoadWriteRate)
+		for _, step := range []struct {
+			share  float64
+			isBusy bool
+		}{{0.3, false}, {0.65, true}, {0.47, true}, {0.3, false}} {
+			count := int(step.share * float64(capacity))
+			for ; len(m.viewers) > count; m.viewers = m.viewers[1:] {
+				m.Release(m.viewers[0])
+			}
+			if m.advance(30*time.Second, 40, count); m.GetStatus().IsBusy != step.isBusy {
+				t.Errorf("at %v of the capacity, status = %+v", step.share, m.GetStatus())
+			}
+		}
+		m.isWaiting = true
+		if m.advance(30*time.Second, 40, 900); m.GetStatus().IsBusy {
+			t.Errorf("with waiting viewers, status = %+v", m.GetStatus())
+		}
+	})
+}
