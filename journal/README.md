@@ -41,6 +41,9 @@ The Python scripts that entries name are the testers' reproductions on real proc
 
 - [Event loops or goroutines](event-loops.md)
 - [A planned write schedule, and what limits a relay core](write-schedule.md)
+- [Sealing TLS records with VAES](record-sealer.md)
+- [Dropping superseded TCP acknowledgements](acknowledgement-filter.md)
+- [More viewers per relay core](relay-levers.md)
 - [Which frames are the oldest on a full relay](oldest-frames.md)
 - [What consumes the margin of `main_job`](main-job-margin.md)
 - [Frames per write against latency](coalescing.md)

@@ -51,3 +51,19 @@ It still costs frames. The test is `public_shaper` on kernel links, with a polic
 The estimate is worse when it comes from the two windows after a keyframe, which mostly retransmit bytes that were
 counted before. Including the preceding window would have given 103 to 107 on those traces. But it overstates a sudden
 limit: the fluid model kept 57 viewers where 50 fit. It was not kept.
+
+## Random loss that looked like a policer
+
+4.6 s of 25% loss to all viewers made a relay infer an uplink of 7 Mbit/s and shed viewers. 70 s later, with no viewer left, it still throttled or refused replays.
+
+At first the two cases are the same: most viewers lose packets without a queue, and fall behind. They differ after the shedding. A policer
+passes the same rate to fewer viewers, whereas under random loss each viewer's rate stays low, so the total falls, and the relay sheds again.
+
+| Option | Outcome |
+|---|---|
+| A first estimate expires soon, and only a repeated one lasts | Not built. Viewers who were shed keep asking, so every real policer would cost frames twice |
+| Stop shedding once the loss is known to be random | Not built. The viewers are losing frames, and another relay may have no loss |
+| Chosen: three lossy windows in a row below half of the episode's highest estimate make the limit expire 4 s after the loss | In the fluid model the limit is gone 5 s after the loss, with 20 and with 1,000 viewers, and a real policer's is kept |
+| Also chosen: replays ignore a learned limit while there is no subscriber | The limit protects live viewers, and TCP adapts a replay to the link |
+
+A loss that ends within about a second of the shedding still looks like a policer that the shedding has satisfied, and keeps the long lifetime.

@@ -1,0 +1,1 @@
+# More viewers per relay core
