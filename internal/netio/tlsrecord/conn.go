@@ -1,4 +1,4 @@
-// Package tlsrecord seals a server's TLS 1.3 records with AES-128-GCM on 512-bit registers, which is three times
+// Package tlsrecord seals a server's TLS 1.3 records with AES-128-GCM on VAES, which is at least twice
 // as fast as crypto/tls and needs no copy. See journal/record-sealer.md.
 //
 // crypto/tls performs the handshake and all reads. After StartSealing, a Conn alone has the write key and its
@@ -88,7 +88,7 @@ func (c *Conn) IsSealing() bool { return c.state >= stateSealing }
 
 func (c *Conn) installSecret() {
 	key, iv := c.keyLog.secret.deriveKeys()
-	c.key.setKey(&key)
+	c.key.setKey(&key, vectorSizes[0])
 	c.iv, c.sequence = iv, 0
 }
 

@@ -8,9 +8,14 @@ import (
 const (
 	headerSize, tagSize = 5, 16
 	maxContentSize      = 16 << 10
-	// groupSize is the number of bytes that the assembly encrypts at once.
-	groupSize = 256
+	// The assembly encrypts a group of vectorsPerGroup registers at once.
+	narrowVectorSize, wideVectorSize, vectorsPerGroup = 32, 64, 4
+	maxGroupSize                                      = vectorsPerGroup * wideVectorSize
 )
+
+var vectorSizes = listVectorSizes()
+
+type narrowTail [vectorsPerGroup*narrowVectorSize + tagSize]byte
 
 // contentType is that of RFC 8446, section 5.1.
 type contentType uint8
@@ -24,11 +29,14 @@ const (
 // gcmKey is an expanded AES-128-GCM key. _asm/main.go knows its layout.
 type gcmKey struct {
 	// powers are H^16 down to H^1.
-	powers    [groupSize / 16][16]byte
-	roundKeys [11][16]byte
+	powers    [maxGroupSize / 16][16]byte
+	roundKeys [11][16]byte //nolint:unused // the assembly uses it
+	isWide    bool
 }
 
-func (k *gcmKey) setKey(key *[16]byte) {
+// setKey takes one of vectorSizes.
+func (k *gcmKey) setKey(key *[16]byte, vectorSize int) {
+	k.isWide = vectorSize == wideVectorSize
 	expandKey(k, key)
 	// This is mulX_POLYVAL(ByteReverse(H)) of RFC 8452, appendix A.
 	hashKey := k.powers[len(k.powers)-1][:]
@@ -54,15 +62,24 @@ func (k *gcmKey) appendRecord(output []byte, nonce [12]byte, kind contentType, c
 	binary.BigEndian.PutUint64(blocks[2][:], 8*headerSize)
 	binary.BigEndian.PutUint64(blocks[2][8:], 8*uint64(innerSize))
 
-	// The tail always has the content type, so it is never empty.
-	tailOffset := len(content) / groupSize * groupSize
-	copy(body[tailOffset:], content[tailOffset:])
-	body[len(content)] = byte(kind)
 	source := &body[0] // unused without a whole group
-	if tailOffset > 0 {
+	if len(content) > 0 {
 		source = &content[0]
 	}
-	sealRecord(k, &blocks, &body[0], source, tailOffset/groupSize, innerSize-tailOffset)
+	// The tail always has the content type, so it is never empty.
+	if k.isWide {
+		groupCount, tailSize := len(content)/maxGroupSize, len(content)%maxGroupSize
+		copy(body[groupCount*maxGroupSize:], content[groupCount*maxGroupSize:])
+		body[len(content)] = byte(kind)
+		sealRecord512(k, &blocks, &body[0], source, groupCount, tailSize+1)
+	} else {
+		const groupSize = vectorsPerGroup * narrowVectorSize
+		groupCount, tailSize := len(content)/groupSize, len(content)%groupSize
+		var tail narrowTail
+		tail[copy(tail[:], content[groupCount*groupSize:])] = byte(kind)
+		sealRecord256(k, &blocks, &body[0], source, groupCount, tailSize+1, &tail)
+		copy(body[groupCount*groupSize:], tail[:])
+	}
 	return output
 }
 

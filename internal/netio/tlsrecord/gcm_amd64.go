@@ -2,12 +2,24 @@
 
 package tlsrecord
 
-import "golang.org/x/sys/cpu"
+import (
+	"github.com/klauspost/cpuid/v2"
+	"golang.org/x/sys/cpu"
+)
 
 //go:generate go -C _asm run . -out ../gcm_amd64.s
 
-var hasInstructions = cpu.X86.HasAES && cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL &&
-	cpu.X86.HasAVX512VAES && cpu.X86.HasAVX512VPCLMULQDQ && cpu.X86.HasPCLMULQDQ
+// listVectorSizes returns the sizes of the registers that this CPU can seal with, the largest first.
+func listVectorSizes() (sizes []int) {
+	// Package cpu reports VAES only together with AVX-512.
+	if !cpu.X86.HasAES || !cpu.X86.HasPCLMULQDQ || !cpu.X86.HasAVX2 || !cpuid.CPU.Supports(cpuid.VAES, cpuid.VPCLMULQDQ) {
+		return nil
+	}
+	if cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL {
+		sizes = append(sizes, wideVectorSize)
+	}
+	return append(sizes, narrowVectorSize)
+}
 
 // expandKey writes the round keys, and the encrypted zero block as the last power.
 //
@@ -19,8 +31,13 @@ func expandKey(k *gcmKey, secret *[16]byte)
 //go:noescape
 func computePowers(k *gcmKey)
 
-// sealRecord encrypts groupCount groups from source to output, and the following 1 to groupSize bytes of output in
+// sealRecord512 encrypts groupCount groups from source to output, and the following 1 to 256 bytes of output in
 // place. The tag follows them. blocks are GCM's first counter block, the padded additional data and the length block.
 //
 //go:noescape
-func sealRecord(k *gcmKey, blocks *[3][16]byte, output, source *byte, groupCount, tailSize int)
+func sealRecord512(k *gcmKey, blocks *[3][16]byte, output, source *byte, groupCount, tailSize int)
+
+// sealRecord256 has groups of 128 bytes. The last 1 to 128 bytes are in tail, and so is the tag after them.
+//
+//go:noescape
+func sealRecord256(k *gcmKey, blocks *[3][16]byte, output, source *byte, groupCount, tailSize int, tail *narrowTail)

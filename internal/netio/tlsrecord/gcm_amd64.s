@@ -26,6 +26,12 @@ DATA laneCount<>+0(SB)/8, $0x0000000000000004
 DATA laneCount<>+8(SB)/8, $0x0000000000000000
 GLOBL laneCount<>(SB), RODATA|NOPTR, $16
 
+DATA narrowLaneCount<>+0(SB)/8, $0x0000000000000002
+DATA narrowLaneCount<>+8(SB)/8, $0x0000000000000000
+DATA narrowLaneCount<>+16(SB)/8, $0x0000000000000002
+DATA narrowLaneCount<>+24(SB)/8, $0x0000000000000000
+GLOBL narrowLaneCount<>(SB), RODATA|NOPTR, $32
+
 DATA byteIndexes<>+0(SB)/8, $0x0706050403020100
 DATA byteIndexes<>+8(SB)/8, $0x0f0e0d0c0b0a0908
 DATA byteIndexes<>+16(SB)/8, $0x1716151413121110
@@ -192,213 +198,710 @@ TEXT ·expandKey(SB), NOSPLIT, $0-16
 	RET
 
 // func computePowers(k *byte)
-// Requires: AVX, AVX512F, AVX512VL, PCLMULQDQ
+// Requires: AVX, PCLMULQDQ
 TEXT ·computePowers(SB), NOSPLIT, $0-8
-	MOVQ            k+0(FP), AX
-	VBROADCASTI32X4 polynomial<>+0(SB), Z2
-	VMOVDQU64       240(AX), X0
-	VMOVDQU64       X0, X1
-	VPCLMULQDQ      $0x00, X0, X1, X3
-	VPCLMULQDQ      $0x01, X0, X1, X4
-	VPCLMULQDQ      $0x10, X0, X1, X5
-	VPCLMULQDQ      $0x11, X0, X1, X1
-	VPXORD          X5, X4, X4
-	VPCLMULQDQ      $0x01, X3, X2, X5
-	VPSHUFD         $0x4e, X3, X3
-	VPTERNLOGD      $0x96, X5, X3, X4
-	VPCLMULQDQ      $0x01, X4, X2, X3
-	VPSHUFD         $0x4e, X4, X4
-	VPTERNLOGD      $0x96, X3, X4, X1
-	VMOVDQA64       X1, X1
-	VMOVDQU64       X1, 224(AX)
-	VPCLMULQDQ      $0x00, X0, X1, X3
-	VPCLMULQDQ      $0x01, X0, X1, X4
-	VPCLMULQDQ      $0x10, X0, X1, X5
-	VPCLMULQDQ      $0x11, X0, X1, X1
-	VPXORD          X5, X4, X4
-	VPCLMULQDQ      $0x01, X3, X2, X5
-	VPSHUFD         $0x4e, X3, X3
-	VPTERNLOGD      $0x96, X5, X3, X4
-	VPCLMULQDQ      $0x01, X4, X2, X3
-	VPSHUFD         $0x4e, X4, X4
-	VPTERNLOGD      $0x96, X3, X4, X1
-	VMOVDQA64       X1, X1
-	VMOVDQU64       X1, 208(AX)
-	VPCLMULQDQ      $0x00, X0, X1, X3
-	VPCLMULQDQ      $0x01, X0, X1, X4
-	VPCLMULQDQ      $0x10, X0, X1, X5
-	VPCLMULQDQ      $0x11, X0, X1, X1
-	VPXORD          X5, X4, X4
-	VPCLMULQDQ      $0x01, X3, X2, X5
-	VPSHUFD         $0x4e, X3, X3
-	VPTERNLOGD      $0x96, X5, X3, X4
-	VPCLMULQDQ      $0x01, X4, X2, X3
-	VPSHUFD         $0x4e, X4, X4
-	VPTERNLOGD      $0x96, X3, X4, X1
-	VMOVDQA64       X1, X1
-	VMOVDQU64       X1, 192(AX)
-	VPCLMULQDQ      $0x00, X0, X1, X3
-	VPCLMULQDQ      $0x01, X0, X1, X4
-	VPCLMULQDQ      $0x10, X0, X1, X5
-	VPCLMULQDQ      $0x11, X0, X1, X1
-	VPXORD          X5, X4, X4
-	VPCLMULQDQ      $0x01, X3, X2, X5
-	VPSHUFD         $0x4e, X3, X3
-	VPTERNLOGD      $0x96, X5, X3, X4
-	VPCLMULQDQ      $0x01, X4, X2, X3
-	VPSHUFD         $0x4e, X4, X4
-	VPTERNLOGD      $0x96, X3, X4, X1
-	VMOVDQA64       X1, X1
-	VMOVDQU64       X1, 176(AX)
-	VPCLMULQDQ      $0x00, X0, X1, X3
-	VPCLMULQDQ      $0x01, X0, X1, X4
-	VPCLMULQDQ      $0x10, X0, X1, X5
-	VPCLMULQDQ      $0x11, X0, X1, X1
-	VPXORD          X5, X4, X4
-	VPCLMULQDQ      $0x01, X3, X2, X5
-	VPSHUFD         $0x4e, X3, X3
-	VPTERNLOGD      $0x96, X5, X3, X4
-	VPCLMULQDQ      $0x01, X4, X2, X3
-	VPSHUFD         $0x4e, X4, X4
-	VPTERNLOGD      $0x96, X3, X4, X1
-	VMOVDQA64       X1, X1
-	VMOVDQU64       X1, 160(AX)
-	VPCLMULQDQ      $0x00, X0, X1, X3
-	VPCLMULQDQ      $0x01, X0, X1, X4
-	VPCLMULQDQ      $0x10, X0, X1, X5
-	VPCLMULQDQ      $0x11, X0, X1, X1
-	VPXORD          X5, X4, X4
-	VPCLMULQDQ      $0x01, X3, X2, X5
-	VPSHUFD         $0x4e, X3, X3
-	VPTERNLOGD      $0x96, X5, X3, X4
-	VPCLMULQDQ      $0x01, X4, X2, X3
-	VPSHUFD         $0x4e, X4, X4
-	VPTERNLOGD      $0x96, X3, X4, X1
-	VMOVDQA64       X1, X1
-	VMOVDQU64       X1, 144(AX)
-	VPCLMULQDQ      $0x00, X0, X1, X3
-	VPCLMULQDQ      $0x01, X0, X1, X4
-	VPCLMULQDQ      $0x10, X0, X1, X5
-	VPCLMULQDQ      $0x11, X0, X1, X1
-	VPXORD          X5, X4, X4
-	VPCLMULQDQ      $0x01, X3, X2, X5
-	VPSHUFD         $0x4e, X3, X3
-	VPTERNLOGD      $0x96, X5, X3, X4
-	VPCLMULQDQ      $0x01, X4, X2, X3
-	VPSHUFD         $0x4e, X4, X4
-	VPTERNLOGD      $0x96, X3, X4, X1
-	VMOVDQA64       X1, X1
-	VMOVDQU64       X1, 128(AX)
-	VPCLMULQDQ      $0x00, X0, X1, X3
-	VPCLMULQDQ      $0x01, X0, X1, X4
-	VPCLMULQDQ      $0x10, X0, X1, X5
-	VPCLMULQDQ      $0x11, X0, X1, X1
-	VPXORD          X5, X4, X4
-	VPCLMULQDQ      $0x01, X3, X2, X5
-	VPSHUFD         $0x4e, X3, X3
-	VPTERNLOGD      $0x96, X5, X3, X4
-	VPCLMULQDQ      $0x01, X4, X2, X3
-	VPSHUFD         $0x4e, X4, X4
-	VPTERNLOGD      $0x96, X3, X4, X1
-	VMOVDQA64       X1, X1
-	VMOVDQU64       X1, 112(AX)
-	VPCLMULQDQ      $0x00, X0, X1, X3
-	VPCLMULQDQ      $0x01, X0, X1, X4
-	VPCLMULQDQ      $0x10, X0, X1, X5
-	VPCLMULQDQ      $0x11, X0, X1, X1
-	VPXORD          X5, X4, X4
-	VPCLMULQDQ      $0x01, X3, X2, X5
-	VPSHUFD         $0x4e, X3, X3
-	VPTERNLOGD      $0x96, X5, X3, X4
-	VPCLMULQDQ      $0x01, X4, X2, X3
-	VPSHUFD         $0x4e, X4, X4
-	VPTERNLOGD      $0x96, X3, X4, X1
-	VMOVDQA64       X1, X1
-	VMOVDQU64       X1, 96(AX)
-	VPCLMULQDQ      $0x00, X0, X1, X3
-	VPCLMULQDQ      $0x01, X0, X1, X4
-	VPCLMULQDQ      $0x10, X0, X1, X5
-	VPCLMULQDQ      $0x11, X0, X1, X1
-	VPXORD          X5, X4, X4
-	VPCLMULQDQ      $0x01, X3, X2, X5
-	VPSHUFD         $0x4e, X3, X3
-	VPTERNLOGD      $0x96, X5, X3, X4
-	VPCLMULQDQ      $0x01, X4, X2, X3
-	VPSHUFD         $0x4e, X4, X4
-	VPTERNLOGD      $0x96, X3, X4, X1
-	VMOVDQA64       X1, X1
-	VMOVDQU64       X1, 80(AX)
-	VPCLMULQDQ      $0x00, X0, X1, X3
-	VPCLMULQDQ      $0x01, X0, X1, X4
-	VPCLMULQDQ      $0x10, X0, X1, X5
-	VPCLMULQDQ      $0x11, X0, X1, X1
-	VPXORD          X5, X4, X4
-	VPCLMULQDQ      $0x01, X3, X2, X5
-	VPSHUFD         $0x4e, X3, X3
-	VPTERNLOGD      $0x96, X5, X3, X4
-	VPCLMULQDQ      $0x01, X4, X2, X3
-	VPSHUFD         $0x4e, X4, X4
-	VPTERNLOGD      $0x96, X3, X4, X1
-	VMOVDQA64       X1, X1
-	VMOVDQU64       X1, 64(AX)
-	VPCLMULQDQ      $0x00, X0, X1, X3
-	VPCLMULQDQ      $0x01, X0, X1, X4
-	VPCLMULQDQ      $0x10, X0, X1, X5
-	VPCLMULQDQ      $0x11, X0, X1, X1
-	VPXORD          X5, X4, X4
-	VPCLMULQDQ      $0x01, X3, X2, X5
-	VPSHUFD         $0x4e, X3, X3
-	VPTERNLOGD      $0x96, X5, X3, X4
-	VPCLMULQDQ      $0x01, X4, X2, X3
-	VPSHUFD         $0x4e, X4, X4
-	VPTERNLOGD      $0x96, X3, X4, X1
-	VMOVDQA64       X1, X1
-	VMOVDQU64       X1, 48(AX)
-	VPCLMULQDQ      $0x00, X0, X1, X3
-	VPCLMULQDQ      $0x01, X0, X1, X4
-	VPCLMULQDQ      $0x10, X0, X1, X5
-	VPCLMULQDQ      $0x11, X0, X1, X1
-	VPXORD          X5, X4, X4
-	VPCLMULQDQ      $0x01, X3, X2, X5
-	VPSHUFD         $0x4e, X3, X3
-	VPTERNLOGD      $0x96, X5, X3, X4
-	VPCLMULQDQ      $0x01, X4, X2, X3
-	VPSHUFD         $0x4e, X4, X4
-	VPTERNLOGD      $0x96, X3, X4, X1
-	VMOVDQA64       X1, X1
-	VMOVDQU64       X1, 32(AX)
-	VPCLMULQDQ      $0x00, X0, X1, X3
-	VPCLMULQDQ      $0x01, X0, X1, X4
-	VPCLMULQDQ      $0x10, X0, X1, X5
-	VPCLMULQDQ      $0x11, X0, X1, X1
-	VPXORD          X5, X4, X4
-	VPCLMULQDQ      $0x01, X3, X2, X5
-	VPSHUFD         $0x4e, X3, X3
-	VPTERNLOGD      $0x96, X5, X3, X4
-	VPCLMULQDQ      $0x01, X4, X2, X3
-	VPSHUFD         $0x4e, X4, X4
-	VPTERNLOGD      $0x96, X3, X4, X1
-	VMOVDQA64       X1, X1
-	VMOVDQU64       X1, 16(AX)
-	VPCLMULQDQ      $0x00, X0, X1, X3
-	VPCLMULQDQ      $0x01, X0, X1, X4
-	VPCLMULQDQ      $0x10, X0, X1, X5
-	VPCLMULQDQ      $0x11, X0, X1, X0
-	VPXORD          X5, X4, X4
-	VPCLMULQDQ      $0x01, X3, X2, X1
-	VPSHUFD         $0x4e, X3, X3
-	VPTERNLOGD      $0x96, X1, X3, X4
-	VPCLMULQDQ      $0x01, X4, X2, X1
-	VPSHUFD         $0x4e, X4, X4
-	VPTERNLOGD      $0x96, X1, X4, X0
-	VMOVDQA64       X0, X1
-	VMOVDQU64       X1, (AX)
+	MOVQ       k+0(FP), AX
+	VMOVDQU    polynomial<>+0(SB), X2
+	VMOVDQU    240(AX), X0
+	VMOVDQU    X0, X1
+	VPCLMULQDQ $0x00, X0, X1, X3
+	VPCLMULQDQ $0x01, X0, X1, X4
+	VPCLMULQDQ $0x10, X0, X1, X5
+	VPCLMULQDQ $0x11, X0, X1, X1
+	VPXOR      X5, X4, X4
+	VPCLMULQDQ $0x01, X3, X2, X5
+	VPSHUFD    $0x4e, X3, X3
+	VPXOR      X5, X4, X4
+	VPXOR      X3, X4, X4
+	VPCLMULQDQ $0x01, X4, X2, X3
+	VPSHUFD    $0x4e, X4, X4
+	VPXOR      X3, X1, X1
+	VPXOR      X4, X1, X1
+	VMOVDQU    X1, X1
+	VMOVDQU    X1, 224(AX)
+	VPCLMULQDQ $0x00, X0, X1, X3
+	VPCLMULQDQ $0x01, X0, X1, X4
+	VPCLMULQDQ $0x10, X0, X1, X5
+	VPCLMULQDQ $0x11, X0, X1, X1
+	VPXOR      X5, X4, X4
+	VPCLMULQDQ $0x01, X3, X2, X5
+	VPSHUFD    $0x4e, X3, X3
+	VPXOR      X5, X4, X4
+	VPXOR      X3, X4, X4
+	VPCLMULQDQ $0x01, X4, X2, X3
+	VPSHUFD    $0x4e, X4, X4
+	VPXOR      X3, X1, X1
+	VPXOR      X4, X1, X1
+	VMOVDQU    X1, X1
+	VMOVDQU    X1, 208(AX)
+	VPCLMULQDQ $0x00, X0, X1, X3
+	VPCLMULQDQ $0x01, X0, X1, X4
+	VPCLMULQDQ $0x10, X0, X1, X5
+	VPCLMULQDQ $0x11, X0, X1, X1
+	VPXOR      X5, X4, X4
+	VPCLMULQDQ $0x01, X3, X2, X5
+	VPSHUFD    $0x4e, X3, X3
+	VPXOR      X5, X4, X4
+	VPXOR      X3, X4, X4
+	VPCLMULQDQ $0x01, X4, X2, X3
+	VPSHUFD    $0x4e, X4, X4
+	VPXOR      X3, X1, X1
+	VPXOR      X4, X1, X1
+	VMOVDQU    X1, X1
+	VMOVDQU    X1, 192(AX)
+	VPCLMULQDQ $0x00, X0, X1, X3
+	VPCLMULQDQ $0x01, X0, X1, X4
+	VPCLMULQDQ $0x10, X0, X1, X5
+	VPCLMULQDQ $0x11, X0, X1, X1
+	VPXOR      X5, X4, X4
+	VPCLMULQDQ $0x01, X3, X2, X5
+	VPSHUFD    $0x4e, X3, X3
+	VPXOR      X5, X4, X4
+	VPXOR      X3, X4, X4
+	VPCLMULQDQ $0x01, X4, X2, X3
+	VPSHUFD    $0x4e, X4, X4
+	VPXOR      X3, X1, X1
+	VPXOR      X4, X1, X1
+	VMOVDQU    X1, X1
+	VMOVDQU    X1, 176(AX)
+	VPCLMULQDQ $0x00, X0, X1, X3
+	VPCLMULQDQ $0x01, X0, X1, X4
+	VPCLMULQDQ $0x10, X0, X1, X5
+	VPCLMULQDQ $0x11, X0, X1, X1
+	VPXOR      X5, X4, X4
+	VPCLMULQDQ $0x01, X3, X2, X5
+	VPSHUFD    $0x4e, X3, X3
+	VPXOR      X5, X4, X4
+	VPXOR      X3, X4, X4
+	VPCLMULQDQ $0x01, X4, X2, X3
+	VPSHUFD    $0x4e, X4, X4
+	VPXOR      X3, X1, X1
+	VPXOR      X4, X1, X1
+	VMOVDQU    X1, X1
+	VMOVDQU    X1, 160(AX)
+	VPCLMULQDQ $0x00, X0, X1, X3
+	VPCLMULQDQ $0x01, X0, X1, X4
+	VPCLMULQDQ $0x10, X0, X1, X5
+	VPCLMULQDQ $0x11, X0, X1, X1
+	VPXOR      X5, X4, X4
+	VPCLMULQDQ $0x01, X3, X2, X5
+	VPSHUFD    $0x4e, X3, X3
+	VPXOR      X5, X4, X4
+	VPXOR      X3, X4, X4
+	VPCLMULQDQ $0x01, X4, X2, X3
+	VPSHUFD    $0x4e, X4, X4
+	VPXOR      X3, X1, X1
+	VPXOR      X4, X1, X1
+	VMOVDQU    X1, X1
+	VMOVDQU    X1, 144(AX)
+	VPCLMULQDQ $0x00, X0, X1, X3
+	VPCLMULQDQ $0x01, X0, X1, X4
+	VPCLMULQDQ $0x10, X0, X1, X5
+	VPCLMULQDQ $0x11, X0, X1, X1
+	VPXOR      X5, X4, X4
+	VPCLMULQDQ $0x01, X3, X2, X5
+	VPSHUFD    $0x4e, X3, X3
+	VPXOR      X5, X4, X4
+	VPXOR      X3, X4, X4
+	VPCLMULQDQ $0x01, X4, X2, X3
+	VPSHUFD    $0x4e, X4, X4
+	VPXOR      X3, X1, X1
+	VPXOR      X4, X1, X1
+	VMOVDQU    X1, X1
+	VMOVDQU    X1, 128(AX)
+	VPCLMULQDQ $0x00, X0, X1, X3
+	VPCLMULQDQ $0x01, X0, X1, X4
+	VPCLMULQDQ $0x10, X0, X1, X5
+	VPCLMULQDQ $0x11, X0, X1, X1
+	VPXOR      X5, X4, X4
+	VPCLMULQDQ $0x01, X3, X2, X5
+	VPSHUFD    $0x4e, X3, X3
+	VPXOR      X5, X4, X4
+	VPXOR      X3, X4, X4
+	VPCLMULQDQ $0x01, X4, X2, X3
+	VPSHUFD    $0x4e, X4, X4
+	VPXOR      X3, X1, X1
+	VPXOR      X4, X1, X1
+	VMOVDQU    X1, X1
+	VMOVDQU    X1, 112(AX)
+	VPCLMULQDQ $0x00, X0, X1, X3
+	VPCLMULQDQ $0x01, X0, X1, X4
+	VPCLMULQDQ $0x10, X0, X1, X5
+	VPCLMULQDQ $0x11, X0, X1, X1
+	VPXOR      X5, X4, X4
+	VPCLMULQDQ $0x01, X3, X2, X5
+	VPSHUFD    $0x4e, X3, X3
+	VPXOR      X5, X4, X4
+	VPXOR      X3, X4, X4
+	VPCLMULQDQ $0x01, X4, X2, X3
+	VPSHUFD    $0x4e, X4, X4
+	VPXOR      X3, X1, X1
+	VPXOR      X4, X1, X1
+	VMOVDQU    X1, X1
+	VMOVDQU    X1, 96(AX)
+	VPCLMULQDQ $0x00, X0, X1, X3
+	VPCLMULQDQ $0x01, X0, X1, X4
+	VPCLMULQDQ $0x10, X0, X1, X5
+	VPCLMULQDQ $0x11, X0, X1, X1
+	VPXOR      X5, X4, X4
+	VPCLMULQDQ $0x01, X3, X2, X5
+	VPSHUFD    $0x4e, X3, X3
+	VPXOR      X5, X4, X4
+	VPXOR      X3, X4, X4
+	VPCLMULQDQ $0x01, X4, X2, X3
+	VPSHUFD    $0x4e, X4, X4
+	VPXOR      X3, X1, X1
+	VPXOR      X4, X1, X1
+	VMOVDQU    X1, X1
+	VMOVDQU    X1, 80(AX)
+	VPCLMULQDQ $0x00, X0, X1, X3
+	VPCLMULQDQ $0x01, X0, X1, X4
+	VPCLMULQDQ $0x10, X0, X1, X5
+	VPCLMULQDQ $0x11, X0, X1, X1
+	VPXOR      X5, X4, X4
+	VPCLMULQDQ $0x01, X3, X2, X5
+	VPSHUFD    $0x4e, X3, X3
+	VPXOR      X5, X4, X4
+	VPXOR      X3, X4, X4
+	VPCLMULQDQ $0x01, X4, X2, X3
+	VPSHUFD    $0x4e, X4, X4
+	VPXOR      X3, X1, X1
+	VPXOR      X4, X1, X1
+	VMOVDQU    X1, X1
+	VMOVDQU    X1, 64(AX)
+	VPCLMULQDQ $0x00, X0, X1, X3
+	VPCLMULQDQ $0x01, X0, X1, X4
+	VPCLMULQDQ $0x10, X0, X1, X5
+	VPCLMULQDQ $0x11, X0, X1, X1
+	VPXOR      X5, X4, X4
+	VPCLMULQDQ $0x01, X3, X2, X5
+	VPSHUFD    $0x4e, X3, X3
+	VPXOR      X5, X4, X4
+	VPXOR      X3, X4, X4
+	VPCLMULQDQ $0x01, X4, X2, X3
+	VPSHUFD    $0x4e, X4, X4
+	VPXOR      X3, X1, X1
+	VPXOR      X4, X1, X1
+	VMOVDQU    X1, X1
+	VMOVDQU    X1, 48(AX)
+	VPCLMULQDQ $0x00, X0, X1, X3
+	VPCLMULQDQ $0x01, X0, X1, X4
+	VPCLMULQDQ $0x10, X0, X1, X5
+	VPCLMULQDQ $0x11, X0, X1, X1
+	VPXOR      X5, X4, X4
+	VPCLMULQDQ $0x01, X3, X2, X5
+	VPSHUFD    $0x4e, X3, X3
+	VPXOR      X5, X4, X4
+	VPXOR      X3, X4, X4
+	VPCLMULQDQ $0x01, X4, X2, X3
+	VPSHUFD    $0x4e, X4, X4
+	VPXOR      X3, X1, X1
+	VPXOR      X4, X1, X1
+	VMOVDQU    X1, X1
+	VMOVDQU    X1, 32(AX)
+	VPCLMULQDQ $0x00, X0, X1, X3
+	VPCLMULQDQ $0x01, X0, X1, X4
+	VPCLMULQDQ $0x10, X0, X1, X5
+	VPCLMULQDQ $0x11, X0, X1, X1
+	VPXOR      X5, X4, X4
+	VPCLMULQDQ $0x01, X3, X2, X5
+	VPSHUFD    $0x4e, X3, X3
+	VPXOR      X5, X4, X4
+	VPXOR      X3, X4, X4
+	VPCLMULQDQ $0x01, X4, X2, X3
+	VPSHUFD    $0x4e, X4, X4
+	VPXOR      X3, X1, X1
+	VPXOR      X4, X1, X1
+	VMOVDQU    X1, X1
+	VMOVDQU    X1, 16(AX)
+	VPCLMULQDQ $0x00, X0, X1, X3
+	VPCLMULQDQ $0x01, X0, X1, X4
+	VPCLMULQDQ $0x10, X0, X1, X5
+	VPCLMULQDQ $0x11, X0, X1, X0
+	VPXOR      X5, X4, X4
+	VPCLMULQDQ $0x01, X3, X2, X1
+	VPSHUFD    $0x4e, X3, X3
+	VPXOR      X1, X4, X4
+	VPXOR      X3, X4, X4
+	VPCLMULQDQ $0x01, X4, X2, X1
+	VPSHUFD    $0x4e, X4, X4
+	VPXOR      X1, X0, X0
+	VPXOR      X4, X0, X0
+	VMOVDQU    X0, X1
+	VMOVDQU    X1, (AX)
+	RET
+
+// func sealRecord256(k *byte, blocks *[3][16]byte, output *byte, source *byte, groupCount int, tailSize int, tail *byte)
+// Requires: AES, AVX, AVX2, MMX+, PCLMULQDQ, VAES, VPCLMULQDQ
+TEXT ·sealRecord256(SB), NOSPLIT, $0-56
+	MOVQ           blocks+8(FP), AX
+	MOVQ           tail+48(FP), CX
+	MOVQ           k+0(FP), DX
+	VBROADCASTI128 reversal<>+0(SB), Y0
+	VBROADCASTI128 polynomial<>+0(SB), Y1
+	VBROADCASTI128 (AX), Y2
+	VPSHUFB        Y0, Y2, Y2
+	VPADDD         laneIndexes<>+0(SB), Y2, Y2
+	VPXOR          Y3, Y3, Y3
+	VMOVDQU        16(AX), X4
+	VPSHUFB        X0, X4, X4
+	VPXOR          X3, X4, X4
+	VPCLMULQDQ     $0x00, 240(DX), X4, X3
+	VPCLMULQDQ     $0x01, 240(DX), X4, X5
+	VPCLMULQDQ     $0x10, 240(DX), X4, X6
+	VPCLMULQDQ     $0x11, 240(DX), X4, X4
+	VPXOR          X6, X5, X5
+	VPCLMULQDQ     $0x01, X3, X1, X6
+	VPSHUFD        $0x4e, X3, X3
+	VPXOR          X6, X5, X5
+	VPXOR          X3, X5, X5
+	VPCLMULQDQ     $0x01, X5, X1, X3
+	VPSHUFD        $0x4e, X5, X5
+	VPXOR          X3, X4, X4
+	VPXOR          X5, X4, X4
+	VMOVDQU        X4, X4
+	VMOVDQU        X4, X3
+	MOVQ           output+16(FP), BX
+	MOVQ           source+24(FP), SI
+	MOVQ           groupCount+32(FP), DI
+	TESTQ          DI, DI
+	JZ             tail
+	PREFETCHT0     1024(SI)
+	PREFETCHT0     1088(SI)
+	VBROADCASTI128 256(DX), Y8
+	VPSHUFB        Y0, Y2, Y4
+	VPADDD         narrowLaneCount<>+0(SB), Y2, Y2
+	VPXOR          Y8, Y4, Y4
+	VPSHUFB        Y0, Y2, Y5
+	VPADDD         narrowLaneCount<>+0(SB), Y2, Y2
+	VPXOR          Y8, Y5, Y5
+	VPSHUFB        Y0, Y2, Y6
+	VPADDD         narrowLaneCount<>+0(SB), Y2, Y2
+	VPXOR          Y8, Y6, Y6
+	VPSHUFB        Y0, Y2, Y7
+	VPADDD         narrowLaneCount<>+0(SB), Y2, Y2
+	VPXOR          Y8, Y7, Y7
+	VBROADCASTI128 272(DX), Y8
+	VAESENC        Y8, Y4, Y4
+	VAESENC        Y8, Y5, Y5
+	VAESENC        Y8, Y6, Y6
+	VAESENC        Y8, Y7, Y7
+	VBROADCASTI128 288(DX), Y8
+	VAESENC        Y8, Y4, Y4
+	VAESENC        Y8, Y5, Y5
+	VAESENC        Y8, Y6, Y6
+	VAESENC        Y8, Y7, Y7
+	VBROADCASTI128 304(DX), Y8
+	VAESENC        Y8, Y4, Y4
+	VAESENC        Y8, Y5, Y5
+	VAESENC        Y8, Y6, Y6
+	VAESENC        Y8, Y7, Y7
+	VBROADCASTI128 320(DX), Y8
+	VAESENC        Y8, Y4, Y4
+	VAESENC        Y8, Y5, Y5
+	VAESENC        Y8, Y6, Y6
+	VAESENC        Y8, Y7, Y7
+	VBROADCASTI128 336(DX), Y8
+	VAESENC        Y8, Y4, Y4
+	VAESENC        Y8, Y5, Y5
+	VAESENC        Y8, Y6, Y6
+	VAESENC        Y8, Y7, Y7
+	VBROADCASTI128 352(DX), Y8
+	VAESENC        Y8, Y4, Y4
+	VAESENC        Y8, Y5, Y5
+	VAESENC        Y8, Y6, Y6
+	VAESENC        Y8, Y7, Y7
+	VBROADCASTI128 368(DX), Y8
+	VAESENC        Y8, Y4, Y4
+	VAESENC        Y8, Y5, Y5
+	VAESENC        Y8, Y6, Y6
+	VAESENC        Y8, Y7, Y7
+	VBROADCASTI128 384(DX), Y8
+	VAESENC        Y8, Y4, Y4
+	VAESENC        Y8, Y5, Y5
+	VAESENC        Y8, Y6, Y6
+	VAESENC        Y8, Y7, Y7
+	VBROADCASTI128 400(DX), Y8
+	VAESENC        Y8, Y4, Y4
+	VAESENC        Y8, Y5, Y5
+	VAESENC        Y8, Y6, Y6
+	VAESENC        Y8, Y7, Y7
+	VBROADCASTI128 416(DX), Y8
+	VAESENCLAST    Y8, Y4, Y4
+	VPXOR          (SI), Y4, Y4
+	VAESENCLAST    Y8, Y5, Y5
+	VPXOR          32(SI), Y5, Y5
+	VAESENCLAST    Y8, Y6, Y6
+	VPXOR          64(SI), Y6, Y6
+	VAESENCLAST    Y8, Y7, Y7
+	VPXOR          96(SI), Y7, Y7
+	VMOVDQU        Y4, (BX)
+	VMOVDQU        Y5, 32(BX)
+	VMOVDQU        Y6, 64(BX)
+	VMOVDQU        Y7, 96(BX)
+	ADDQ           $0x00000080, SI
+	ADDQ           $0x00000080, BX
+	DECQ           DI
+	JZ             last_group
+
+next_group:
+	PREFETCHT0     1024(SI)
+	PREFETCHT0     1088(SI)
+	VBROADCASTI128 256(DX), Y8
+	VPSHUFB        Y0, Y2, Y4
+	VPADDD         narrowLaneCount<>+0(SB), Y2, Y2
+	VPXOR          Y8, Y4, Y4
+	VPSHUFB        Y0, Y2, Y5
+	VPADDD         narrowLaneCount<>+0(SB), Y2, Y2
+	VPXOR          Y8, Y5, Y5
+	VPSHUFB        Y0, Y2, Y6
+	VPADDD         narrowLaneCount<>+0(SB), Y2, Y2
+	VPXOR          Y8, Y6, Y6
+	VPSHUFB        Y0, Y2, Y7
+	VPADDD         narrowLaneCount<>+0(SB), Y2, Y2
+	VPXOR          Y8, Y7, Y7
+	VBROADCASTI128 272(DX), Y8
+	VAESENC        Y8, Y4, Y4
+	VAESENC        Y8, Y5, Y5
+	VAESENC        Y8, Y6, Y6
+	VAESENC        Y8, Y7, Y7
+	VMOVDQU        -96(BX), Y8
+	VPSHUFB        Y0, Y8, Y8
+	VPCLMULQDQ     $0x00, 160(DX), Y8, Y9
+	VPCLMULQDQ     $0x01, 160(DX), Y8, Y10
+	VPCLMULQDQ     $0x10, 160(DX), Y8, Y11
+	VPCLMULQDQ     $0x11, 160(DX), Y8, Y8
+	VPXOR          Y11, Y10, Y10
+	VBROADCASTI128 288(DX), Y11
+	VAESENC        Y11, Y4, Y4
+	VAESENC        Y11, Y5, Y5
+	VAESENC        Y11, Y6, Y6
+	VAESENC        Y11, Y7, Y7
+	VMOVDQU        -64(BX), Y11
+	VPSHUFB        Y0, Y11, Y11
+	VPCLMULQDQ     $0x00, 192(DX), Y11, Y12
+	VPXOR          Y12, Y9, Y9
+	VPCLMULQDQ     $0x01, 192(DX), Y11, Y12
+	VPCLMULQDQ     $0x10, 192(DX), Y11, Y13
+	VPXOR          Y12, Y10, Y10
+	VPXOR          Y13, Y10, Y10
+	VPCLMULQDQ     $0x11, 192(DX), Y11, Y12
+	VPXOR          Y12, Y8, Y8
+	VBROADCASTI128 304(DX), Y11
+	VAESENC        Y11, Y4, Y4
+	VAESENC        Y11, Y5, Y5
+	VAESENC        Y11, Y6, Y6
+	VAESENC        Y11, Y7, Y7
+	VMOVDQU        -32(BX), Y11
+	VPSHUFB        Y0, Y11, Y11
+	VPCLMULQDQ     $0x00, 224(DX), Y11, Y12
+	VPXOR          Y12, Y9, Y9
+	VPCLMULQDQ     $0x01, 224(DX), Y11, Y12
+	VPCLMULQDQ     $0x10, 224(DX), Y11, Y13
+	VPXOR          Y12, Y10, Y10
+	VPXOR          Y13, Y10, Y10
+	VPCLMULQDQ     $0x11, 224(DX), Y11, Y12
+	VPXOR          Y12, Y8, Y8
+	VBROADCASTI128 320(DX), Y11
+	VAESENC        Y11, Y4, Y4
+	VAESENC        Y11, Y5, Y5
+	VAESENC        Y11, Y6, Y6
+	VAESENC        Y11, Y7, Y7
+	VMOVDQU        -128(BX), Y11
+	VPSHUFB        Y0, Y11, Y11
+	VPXOR          Y3, Y11, Y11
+	VPCLMULQDQ     $0x00, 128(DX), Y11, Y12
+	VPXOR          Y12, Y9, Y9
+	VPCLMULQDQ     $0x01, 128(DX), Y11, Y12
+	VPCLMULQDQ     $0x10, 128(DX), Y11, Y13
+	VPXOR          Y12, Y10, Y10
+	VPXOR          Y13, Y10, Y10
+	VPCLMULQDQ     $0x11, 128(DX), Y11, Y12
+	VPXOR          Y12, Y8, Y8
+	VBROADCASTI128 336(DX), Y11
+	VAESENC        Y11, Y4, Y4
+	VAESENC        Y11, Y5, Y5
+	VAESENC        Y11, Y6, Y6
+	VAESENC        Y11, Y7, Y7
+	VPCLMULQDQ     $0x01, Y9, Y1, Y11
+	VPSHUFD        $0x4e, Y9, Y9
+	VPXOR          Y11, Y10, Y10
+	VPXOR          Y9, Y10, Y10
+	VBROADCASTI128 352(DX), Y9
+	VAESENC        Y9, Y4, Y4
+	VAESENC        Y9, Y5, Y5
+	VAESENC        Y9, Y6, Y6
+	VAESENC        Y9, Y7, Y7
+	VPCLMULQDQ     $0x01, Y10, Y1, Y9
+	VPSHUFD        $0x4e, Y10, Y10
+	VPXOR          Y9, Y8, Y8
+	VPXOR          Y10, Y8, Y8
+	VBROADCASTI128 368(DX), Y9
+	VAESENC        Y9, Y4, Y4
+	VAESENC        Y9, Y5, Y5
+	VAESENC        Y9, Y6, Y6
+	VAESENC        Y9, Y7, Y7
+	VEXTRACTI128   $0x01, Y8, X3
+	VPXOR          X8, X3, X3
+	VBROADCASTI128 384(DX), Y8
+	VAESENC        Y8, Y4, Y4
+	VAESENC        Y8, Y5, Y5
+	VAESENC        Y8, Y6, Y6
+	VAESENC        Y8, Y7, Y7
+	VBROADCASTI128 400(DX), Y8
+	VAESENC        Y8, Y4, Y4
+	VAESENC        Y8, Y5, Y5
+	VAESENC        Y8, Y6, Y6
+	VAESENC        Y8, Y7, Y7
+	VBROADCASTI128 416(DX), Y8
+	VAESENCLAST    Y8, Y4, Y4
+	VPXOR          (SI), Y4, Y4
+	VAESENCLAST    Y8, Y5, Y5
+	VPXOR          32(SI), Y5, Y5
+	VAESENCLAST    Y8, Y6, Y6
+	VPXOR          64(SI), Y6, Y6
+	VAESENCLAST    Y8, Y7, Y7
+	VPXOR          96(SI), Y7, Y7
+	VMOVDQU        Y4, (BX)
+	VMOVDQU        Y5, 32(BX)
+	VMOVDQU        Y6, 64(BX)
+	VMOVDQU        Y7, 96(BX)
+	ADDQ           $0x00000080, SI
+	ADDQ           $0x00000080, BX
+	DECQ           DI
+	JNZ            next_group
+
+last_group:
+	VMOVDQU      -96(BX), Y4
+	VPSHUFB      Y0, Y4, Y4
+	VPCLMULQDQ   $0x00, 160(DX), Y4, Y5
+	VPCLMULQDQ   $0x01, 160(DX), Y4, Y6
+	VPCLMULQDQ   $0x10, 160(DX), Y4, Y7
+	VPCLMULQDQ   $0x11, 160(DX), Y4, Y4
+	VPXOR        Y7, Y6, Y6
+	VMOVDQU      -64(BX), Y7
+	VPSHUFB      Y0, Y7, Y7
+	VPCLMULQDQ   $0x00, 192(DX), Y7, Y8
+	VPXOR        Y8, Y5, Y5
+	VPCLMULQDQ   $0x01, 192(DX), Y7, Y8
+	VPCLMULQDQ   $0x10, 192(DX), Y7, Y9
+	VPXOR        Y8, Y6, Y6
+	VPXOR        Y9, Y6, Y6
+	VPCLMULQDQ   $0x11, 192(DX), Y7, Y8
+	VPXOR        Y8, Y4, Y4
+	VMOVDQU      -32(BX), Y7
+	VPSHUFB      Y0, Y7, Y7
+	VPCLMULQDQ   $0x00, 224(DX), Y7, Y8
+	VPXOR        Y8, Y5, Y5
+	VPCLMULQDQ   $0x01, 224(DX), Y7, Y8
+	VPCLMULQDQ   $0x10, 224(DX), Y7, Y9
+	VPXOR        Y8, Y6, Y6
+	VPXOR        Y9, Y6, Y6
+	VPCLMULQDQ   $0x11, 224(DX), Y7, Y8
+	VPXOR        Y8, Y4, Y4
+	VMOVDQU      -128(BX), Y7
+	VPSHUFB      Y0, Y7, Y7
+	VPXOR        Y3, Y7, Y7
+	VPCLMULQDQ   $0x00, 128(DX), Y7, Y8
+	VPXOR        Y8, Y5, Y5
+	VPCLMULQDQ   $0x01, 128(DX), Y7, Y8
+	VPCLMULQDQ   $0x10, 128(DX), Y7, Y9
+	VPXOR        Y8, Y6, Y6
+	VPXOR        Y9, Y6, Y6
+	VPCLMULQDQ   $0x11, 128(DX), Y7, Y8
+	VPXOR        Y8, Y4, Y4
+	VPCLMULQDQ   $0x01, Y5, Y1, Y7
+	VPSHUFD      $0x4e, Y5, Y5
+	VPXOR        Y7, Y6, Y6
+	VPXOR        Y5, Y6, Y6
+	VPCLMULQDQ   $0x01, Y6, Y1, Y5
+	VPSHUFD      $0x4e, Y6, Y6
+	VPXOR        Y5, Y4, Y4
+	VPXOR        Y6, Y4, Y4
+	VEXTRACTI128 $0x01, Y4, X3
+	VPXOR        X4, X3, X3
+
+tail:
+	MOVQ           tailSize+40(FP), BX
+	LEAQ           -1(BX), SI
+	VMOVQ          SI, X4
+	VPBROADCASTB   X4, Y4
+	VBROADCASTI128 256(DX), Y9
+	VPSHUFB        Y0, Y2, Y5
+	VPADDD         narrowLaneCount<>+0(SB), Y2, Y2
+	VPXOR          Y9, Y5, Y5
+	VPSHUFB        Y0, Y2, Y6
+	VPADDD         narrowLaneCount<>+0(SB), Y2, Y2
+	VPXOR          Y9, Y6, Y6
+	VPSHUFB        Y0, Y2, Y7
+	VPADDD         narrowLaneCount<>+0(SB), Y2, Y2
+	VPXOR          Y9, Y7, Y7
+	VPSHUFB        Y0, Y2, Y8
+	VPADDD         narrowLaneCount<>+0(SB), Y2, Y2
+	VPXOR          Y9, Y8, Y8
+	VBROADCASTI128 272(DX), Y2
+	VAESENC        Y2, Y5, Y5
+	VAESENC        Y2, Y6, Y6
+	VAESENC        Y2, Y7, Y7
+	VAESENC        Y2, Y8, Y8
+	VBROADCASTI128 288(DX), Y2
+	VAESENC        Y2, Y5, Y5
+	VAESENC        Y2, Y6, Y6
+	VAESENC        Y2, Y7, Y7
+	VAESENC        Y2, Y8, Y8
+	VBROADCASTI128 304(DX), Y2
+	VAESENC        Y2, Y5, Y5
+	VAESENC        Y2, Y6, Y6
+	VAESENC        Y2, Y7, Y7
+	VAESENC        Y2, Y8, Y8
+	VBROADCASTI128 320(DX), Y2
+	VAESENC        Y2, Y5, Y5
+	VAESENC        Y2, Y6, Y6
+	VAESENC        Y2, Y7, Y7
+	VAESENC        Y2, Y8, Y8
+	VBROADCASTI128 336(DX), Y2
+	VAESENC        Y2, Y5, Y5
+	VAESENC        Y2, Y6, Y6
+	VAESENC        Y2, Y7, Y7
+	VAESENC        Y2, Y8, Y8
+	VBROADCASTI128 352(DX), Y2
+	VAESENC        Y2, Y5, Y5
+	VAESENC        Y2, Y6, Y6
+	VAESENC        Y2, Y7, Y7
+	VAESENC        Y2, Y8, Y8
+	VBROADCASTI128 368(DX), Y2
+	VAESENC        Y2, Y5, Y5
+	VAESENC        Y2, Y6, Y6
+	VAESENC        Y2, Y7, Y7
+	VAESENC        Y2, Y8, Y8
+	VBROADCASTI128 384(DX), Y2
+	VAESENC        Y2, Y5, Y5
+	VAESENC        Y2, Y6, Y6
+	VAESENC        Y2, Y7, Y7
+	VAESENC        Y2, Y8, Y8
+	VBROADCASTI128 400(DX), Y2
+	VAESENC        Y2, Y5, Y5
+	VAESENC        Y2, Y6, Y6
+	VAESENC        Y2, Y7, Y7
+	VAESENC        Y2, Y8, Y8
+	VBROADCASTI128 416(DX), Y2
+	VAESENCLAST    Y2, Y5, Y5
+	VPXOR          (CX), Y5, Y5
+	VAESENCLAST    Y2, Y6, Y6
+	VPXOR          32(CX), Y6, Y6
+	VAESENCLAST    Y2, Y7, Y7
+	VPXOR          64(CX), Y7, Y7
+	VAESENCLAST    Y2, Y8, Y8
+	VPXOR          96(CX), Y8, Y8
+	VMOVDQU        byteIndexes<>+0(SB), Y2
+	VPCMPGTB       Y4, Y2, Y2
+	VPANDN         Y5, Y2, Y5
+	VMOVDQU        Y5, (CX)
+	VMOVDQU        byteIndexes<>+32(SB), Y2
+	VPCMPGTB       Y4, Y2, Y2
+	VPANDN         Y6, Y2, Y6
+	VMOVDQU        Y6, 32(CX)
+	VMOVDQU        byteIndexes<>+64(SB), Y2
+	VPCMPGTB       Y4, Y2, Y2
+	VPANDN         Y7, Y2, Y7
+	VMOVDQU        Y7, 64(CX)
+	VMOVDQU        byteIndexes<>+96(SB), Y2
+	VPCMPGTB       Y4, Y2, Y2
+	VPANDN         Y8, Y2, Y8
+	VMOVDQU        Y8, 96(CX)
+	ORQ            $0x0f, SI
+	LEAQ           255(DX), DI
+	SUBQ           SI, DI
+	VMOVDQU        32(CX), Y2
+	VPSHUFB        Y0, Y2, Y2
+	VPCLMULQDQ     $0x00, 32(DI), Y2, Y4
+	VPCLMULQDQ     $0x01, 32(DI), Y2, Y5
+	VPCLMULQDQ     $0x10, 32(DI), Y2, Y6
+	VPCLMULQDQ     $0x11, 32(DI), Y2, Y2
+	VPXOR          Y6, Y5, Y5
+	VMOVDQU        64(CX), Y6
+	VPSHUFB        Y0, Y6, Y6
+	VPCLMULQDQ     $0x00, 64(DI), Y6, Y7
+	VPXOR          Y7, Y4, Y4
+	VPCLMULQDQ     $0x01, 64(DI), Y6, Y7
+	VPCLMULQDQ     $0x10, 64(DI), Y6, Y8
+	VPXOR          Y7, Y5, Y5
+	VPXOR          Y8, Y5, Y5
+	VPCLMULQDQ     $0x11, 64(DI), Y6, Y7
+	VPXOR          Y7, Y2, Y2
+	VMOVDQU        96(CX), Y6
+	VPSHUFB        Y0, Y6, Y6
+	VPCLMULQDQ     $0x00, 96(DI), Y6, Y7
+	VPXOR          Y7, Y4, Y4
+	VPCLMULQDQ     $0x01, 96(DI), Y6, Y7
+	VPCLMULQDQ     $0x10, 96(DI), Y6, Y8
+	VPXOR          Y7, Y5, Y5
+	VPXOR          Y8, Y5, Y5
+	VPCLMULQDQ     $0x11, 96(DI), Y6, Y7
+	VPXOR          Y7, Y2, Y2
+	VMOVDQU        (CX), Y6
+	VPSHUFB        Y0, Y6, Y6
+	VPXOR          Y3, Y6, Y6
+	VPCLMULQDQ     $0x00, (DI), Y6, Y3
+	VPXOR          Y3, Y4, Y4
+	VPCLMULQDQ     $0x01, (DI), Y6, Y3
+	VPCLMULQDQ     $0x10, (DI), Y6, Y7
+	VPXOR          Y3, Y5, Y5
+	VPXOR          Y7, Y5, Y5
+	VPCLMULQDQ     $0x11, (DI), Y6, Y3
+	VPXOR          Y3, Y2, Y2
+	VPCLMULQDQ     $0x01, Y4, Y1, Y3
+	VPSHUFD        $0x4e, Y4, Y4
+	VPXOR          Y3, Y5, Y5
+	VPXOR          Y4, Y5, Y5
+	VPCLMULQDQ     $0x01, Y5, Y1, Y3
+	VPSHUFD        $0x4e, Y5, Y5
+	VPXOR          Y3, Y2, Y2
+	VPXOR          Y5, Y2, Y2
+	VEXTRACTI128   $0x01, Y2, X3
+	VPXOR          X2, X3, X3
+	ADDQ           BX, CX
+	VMOVDQU        32(AX), X2
+	VPSHUFB        X0, X2, X2
+	VPXOR          X3, X2, X2
+	VPCLMULQDQ     $0x00, 240(DX), X2, X3
+	VPCLMULQDQ     $0x01, 240(DX), X2, X4
+	VPCLMULQDQ     $0x10, 240(DX), X2, X5
+	VPCLMULQDQ     $0x11, 240(DX), X2, X2
+	VPXOR          X5, X4, X4
+	VPCLMULQDQ     $0x01, X3, X1, X5
+	VPSHUFD        $0x4e, X3, X3
+	VPXOR          X5, X4, X4
+	VPXOR          X3, X4, X4
+	VPCLMULQDQ     $0x01, X4, X1, X1
+	VPSHUFD        $0x4e, X4, X4
+	VPXOR          X1, X2, X2
+	VPXOR          X4, X2, X2
+	VMOVDQU        X2, X2
+	VMOVDQU        X2, X3
+
+	// The tag is the hash plus the encrypted first counter block.
+	VMOVDQU     (AX), X1
+	VPXOR       256(DX), X1, X1
+	VAESENC     272(DX), X1, X1
+	VAESENC     288(DX), X1, X1
+	VAESENC     304(DX), X1, X1
+	VAESENC     320(DX), X1, X1
+	VAESENC     336(DX), X1, X1
+	VAESENC     352(DX), X1, X1
+	VAESENC     368(DX), X1, X1
+	VAESENC     384(DX), X1, X1
+	VAESENC     400(DX), X1, X1
+	VAESENCLAST 416(DX), X1, X1
+	VPSHUFB     X0, X3, X3
+	VPXOR       X3, X1, X1
+	VMOVDQU     X1, (CX)
 	VZEROUPPER
 	RET
 
-// func sealRecord(k *byte, blocks *[3][16]byte, output *byte, source *byte, groupCount int, tailSize int)
+// func sealRecord512(k *byte, blocks *[3][16]byte, output *byte, source *byte, groupCount int, tailSize int)
 // Requires: AES, AVX, AVX512BW, AVX512F, AVX512VL, MMX+, PCLMULQDQ, VAES, VPCLMULQDQ
-TEXT ·sealRecord(SB), NOSPLIT, $0-48
+TEXT ·sealRecord512(SB), NOSPLIT, $0-48
 	MOVQ            k+0(FP), AX
 	MOVQ            blocks+8(FP), CX
 	MOVQ            output+16(FP), DX
@@ -434,8 +937,8 @@ TEXT ·sealRecord(SB), NOSPLIT, $0-48
 	VPCLMULQDQ      $0x01, X17, X1, X4
 	VPSHUFD         $0x4e, X17, X17
 	VPTERNLOGD      $0x96, X4, X17, X16
-	VMOVDQA64       X16, X16
-	VMOVDQA64       X16, X4
+	VMOVDQU64       X16, X16
+	VMOVDQU64       X16, X4
 	MOVQ            source+24(FP), BX
 	MOVQ            groupCount+32(FP), SI
 	TESTQ           SI, SI
@@ -821,8 +1324,8 @@ tail:
 	VPCLMULQDQ    $0x01, X4, X1, X1
 	VPSHUFD       $0x4e, X4, X4
 	VPTERNLOGD    $0x96, X1, X4, X2
-	VMOVDQA64     X2, X2
-	VMOVDQA64     X2, X4
+	VMOVDQU64     X2, X2
+	VMOVDQU64     X2, X4
 
 	// The tag is the hash plus the encrypted first counter block.
 	VPXORD      (CX), X5, X1

@@ -2,11 +2,11 @@
 
 package tlsrecord
 
-const (
-	hasInstructions = false
-	noAssembly      = "tlsrecord: this platform has no assembly, so CheckSupport must have failed"
-)
+const noAssembly = "tlsrecord: this platform has no assembly, so CheckSupport must have failed"
 
-func expandKey(*gcmKey, *[16]byte)                             { panic(noAssembly) }
-func computePowers(*gcmKey)                                    { panic(noAssembly) }
-func sealRecord(*gcmKey, *[3][16]byte, *byte, *byte, int, int) { panic(noAssembly) }
+func listVectorSizes() []int       { return nil }
+func expandKey(*gcmKey, *[16]byte) { panic(noAssembly) }
+func computePowers(*gcmKey)        { panic(noAssembly) }
+
+func sealRecord512(*gcmKey, *[3][16]byte, *byte, *byte, int, int)              { panic(noAssembly) }
+func sealRecord256(*gcmKey, *[3][16]byte, *byte, *byte, int, int, *narrowTail) { panic(noAssembly) }

@@ -2,6 +2,7 @@ package tlsrecord
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"testing"
@@ -11,11 +12,16 @@ import (
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
-const vectorSize = 64
-
 func requireInstructions(t testing.TB) {
-	if !hasInstructions {
-		t.Skip("the CPU lacks AVX-512 with VAES")
+	if len(vectorSizes) == 0 {
+		t.Skip("the CPU lacks VAES")
+	}
+}
+
+func runVectorSizes(t *testing.T, test func(t *testing.T, vectorSize int)) {
+	requireInstructions(t)
+	for _, vectorSize := range vectorSizes {
+		t.Run(fmt.Sprint(8*vectorSize, "_bits"), func(t *testing.T) { test(t, vectorSize) })
 	}
 }
 
@@ -31,26 +37,29 @@ func TestSelfTestPasses(t *testing.T) {
 }
 
 func TestRecordsEqualTheStandardLibraryAtEveryLengthAndAlignment(t *testing.T) {
-	requireInstructions(t)
+	runVectorSizes(t, checkEveryLengthAndAlignment)
+}
+
+func checkEveryLengthAndAlignment(t *testing.T, vectorSize int) {
 	const filler = 0xa5
-	random, output := createRandomBytes(maxContentSize+2*vectorSize), make([]byte, maxContentSize+4*vectorSize)
+	random, output := createRandomBytes(maxContentSize+2*wideVectorSize), make([]byte, maxContentSize+4*wideVectorSize)
 	fillers := bytes.Repeat([]byte{filler}, len(output))
 	for size := range maxContentSize + 1 {
 		key, nonce := [16]byte(random[size:]), [12]byte(random[size+16:])
 		var expanded gcmKey
-		expanded.setKey(&key)
+		expanded.setKey(&key, vectorSize)
 		// Over 64 times 64 sizes, each source alignment meets each remainder of the size.
-		content := random[size/vectorSize%vectorSize:][:size]
+		content := random[size/wideVectorSize%wideVectorSize:][:size]
 		expected := sealStandardRecord(key, nonce, typeApplicationData, content)
-		for offset := range vectorSize {
+		for offset := range wideVectorSize {
 			end := offset + len(expected)
 			copy(output[:offset], fillers)
-			copy(output[end-tagSize-1:end+vectorSize], fillers)
+			copy(output[end-tagSize-1:end+wideVectorSize], fillers)
 			actual := expanded.appendRecord(output[:offset], nonce, typeApplicationData, content)
 			if !bytes.Equal(actual[offset:], expected) {
 				t.Fatalf("size %d, output offset %d: the record differs from that of crypto/cipher", size, offset)
 			}
-			if !bytes.Equal(output[:offset], fillers[:offset]) || !bytes.Equal(output[end:end+vectorSize], fillers[:vectorSize]) {
+			if !bytes.Equal(output[:offset], fillers[:offset]) || !bytes.Equal(output[end:end+wideVectorSize], fillers[:wideVectorSize]) {
 				t.Fatalf("size %d, output offset %d: a byte outside the record changed", size, offset)
 			}
 		}
@@ -69,12 +78,15 @@ func mapGuardedPages(t *testing.T, minSize int) []byte {
 }
 
 func TestAssemblyTouchesNoMemoryBeyondItsBuffers(t *testing.T) {
-	requireInstructions(t)
-	source, output := mapGuardedPages(t, 4*groupSize), mapGuardedPages(t, 5*groupSize)
+	runVectorSizes(t, checkGuardedBuffers)
+}
+
+func checkGuardedBuffers(t *testing.T, vectorSize int) {
+	source, output := mapGuardedPages(t, 4*maxGroupSize), mapGuardedPages(t, 5*maxGroupSize)
 	copy(source, createRandomBytes(len(source)))
 	var expanded gcmKey
-	expanded.setKey(new([16]byte))
-	for size := range 4 * groupSize {
+	expanded.setKey(new([16]byte), vectorSize)
+	for size := range 4 * maxGroupSize {
 		for _, content := range [][]byte{source[:size], source[len(source)-size:]} {
 			expected := sealStandardRecord([16]byte{}, [12]byte{}, typeAlert, content)
 			for _, start := range []int{0, len(output) - len(expected)} {
@@ -89,17 +101,19 @@ func TestAssemblyTouchesNoMemoryBeyondItsBuffers(t *testing.T) {
 func FuzzRecordEqualsTheStandardLibrary(f *testing.F) {
 	requireInstructions(f)
 	f.Add([]byte{}, []byte{}, uint8(23), uint16(0))
-	f.Add(bytes.Repeat([]byte{0xff}, 28), bytes.Repeat([]byte{0xff}, groupSize), uint8(21), uint16(3))
+	f.Add(bytes.Repeat([]byte{0xff}, 28), bytes.Repeat([]byte{0xff}, maxGroupSize), uint8(21), uint16(3))
 	f.Fuzz(func(t *testing.T, material, pattern []byte, kind uint8, repeatCount uint16) {
 		material = append(bytes.Clone(material), make([]byte, 28)...)
 		key, nonce := [16]byte(material), [12]byte(material[16:])
 		content := bytes.Repeat(pattern, 1+int(repeatCount)%(maxContentSize/(len(pattern)+1)+1))
 		content = content[:min(len(content), maxContentSize)]
-		var expanded gcmKey
-		expanded.setKey(&key)
-		actual := expanded.appendRecord(nil, nonce, contentType(kind), content)
-		if !bytes.Equal(actual, sealStandardRecord(key, nonce, contentType(kind), content)) {
-			t.Fatalf("a record of %d bytes differs from that of crypto/cipher", len(content))
+		for _, vectorSize := range vectorSizes {
+			var expanded gcmKey
+			expanded.setKey(&key, vectorSize)
+			actual := expanded.appendRecord(nil, nonce, contentType(kind), content)
+			if !bytes.Equal(actual, sealStandardRecord(key, nonce, contentType(kind), content)) {
+				t.Fatalf("a record of %d bytes differs from that of crypto/cipher", len(content))
+			}
 		}
 	})
 }
@@ -108,13 +122,15 @@ func BenchmarkSealing(b *testing.B) {
 	requireInstructions(b)
 	for name, size := range map[string]int{"heartbeat": 24, "frame": 10_400} {
 		content, output := make([]byte, size), make([]byte, 0, 2*maxContentSize)
-		b.Run(name+"/vaes", func(b *testing.B) {
-			var expanded gcmKey
-			expanded.setKey(new([16]byte))
-			for b.SetBytes(int64(size)); b.Loop(); {
-				expanded.appendRecord(output, [12]byte{}, typeApplicationData, content)
-			}
-		})
+		for _, vectorSize := range vectorSizes {
+			b.Run(fmt.Sprint(name, "/", 8*vectorSize, "_bits"), func(b *testing.B) {
+				var expanded gcmKey
+				expanded.setKey(new([16]byte), vectorSize)
+				for b.SetBytes(int64(size)); b.Loop(); {
+					expanded.appendRecord(output, [12]byte{}, typeApplicationData, content)
+				}
+			})
+		}
 		b.Run(name+"/standard", func(b *testing.B) {
 			aead, nonce := newStandardCipher([16]byte{}), make([]byte, 12)
 			for b.SetBytes(int64(size)); b.Loop(); {

@@ -14,8 +14,8 @@ var CheckSupport = sync.OnceValue(func() error {
 	switch {
 	case fips140.Enabled():
 		return errors.New("FIPS 140 mode is on")
-	case !hasInstructions:
-		return errors.New("the CPU lacks AVX-512 with VAES and VPCLMULQDQ")
+	case len(vectorSizes) == 0:
+		return errors.New("the CPU lacks VAES or VPCLMULQDQ")
 	}
 	return runSelfTest()
 })
@@ -26,14 +26,14 @@ func runSelfTest() error {
 	for digest := sha256.Sum256(nil); len(content) < maxContentSize; digest = sha256.Sum256(digest[:]) {
 		content = append(content, digest[:]...)
 	}
-	for index := range 3*groupSize + 1 {
+	for index := range 3*maxGroupSize + 1 {
 		size := index
-		if index == 3*groupSize {
+		if index == 3*maxGroupSize {
 			size = maxContentSize
 		}
 		key, nonce := [16]byte(content[index:]), [12]byte(content[2*index:])
 		var expanded gcmKey
-		expanded.setKey(&key)
+		expanded.setKey(&key, vectorSizes[0])
 		actual := expanded.appendRecord(nil, nonce, typeApplicationData, content[:size])
 		if !bytes.Equal(actual, sealStandardRecord(key, nonce, typeApplicationData, content[:size])) {
 			return fmt.Errorf("the self-test failed: a record of %d bytes differs from that of crypto/cipher", size)
