@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"math/bits"
-	"net"
 	"os"
 	"strings"
 	"unsafe"
@@ -13,6 +12,7 @@ import (
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
 	"github.com/cilium/ebpf/link"
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
 
@@ -33,7 +33,7 @@ type Filter struct {
 // Attach filters the input of a device, in its driver if that supports XDP and has no other program. It needs
 // CAP_BPF and CAP_NET_ADMIN. With flowCount flows, about one in a hundred more finds its bucket full.
 func Attach(deviceName string, flowCount int) (*Filter, error) {
-	device, err := net.InterfaceByName(deviceName)
+	device, err := netlink.LinkByName(deviceName)
 	if err != nil {
 		return nil, fmt.Errorf("find device %q: %w", deviceName, err)
 	}
@@ -44,8 +44,12 @@ func Attach(deviceName string, flowCount int) (*Filter, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create the filter's table, which requires CAP_BPF: %w", err)
 	}
-	for _, h := range []hook{xdpHook, tcHook} {
-		attachError := f.attachProgram(h, device.Index)
+	hooks := []hook{xdpHook, tcHook}
+	if device.Type() == "veth" { // whose driver copies every packet for XDP
+		hooks = hooks[1:]
+	}
+	for _, h := range hooks {
+		attachError := f.attachProgram(h, device.Attrs().Index)
 		if attachError == nil {
 			return f, nil
 		}

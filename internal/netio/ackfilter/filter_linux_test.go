@@ -262,7 +262,9 @@ func attachWithCapabilities(t *testing.T, deviceName string, capabilities ...int
 
 func TestAttachPrefersXDPAndNamesWhatItLacks(t *testing.T) {
 	linktest.RunInEmptyNamespace(t, func() {
-		testenv.RequireNoError(t, netlink.LinkAdd(&netlink.Veth{LinkAttrs: netlink.LinkAttrs{Name: "public"}, PeerName: "peer"}))
+		testenv.RequireNoError(t, netlink.LinkAdd(&netlink.Veth{LinkAttrs: netlink.LinkAttrs{Name: "container"}, PeerName: "peer"}))
+		tap := &netlink.Tuntap{LinkAttrs: netlink.LinkAttrs{Name: "public"}, Mode: netlink.TUNTAP_MODE_TAP}
+		testenv.RequireNoError(t, netlink.LinkAdd(tap))
 		_, err := Attach("absent", 16)
 		testenv.RequireErrorContains(t, err, `device "absent"`)
 		testenv.RequireNoError(t, os.WriteFile(idleRestartPath, []byte("1"), 0))
@@ -272,9 +274,9 @@ func TestAttachPrefersXDPAndNamesWhatItLacks(t *testing.T) {
 		_, err = attachWithCapabilities(t, "public")
 		testenv.RequireErrorContains(t, err, "requires CAP_")
 		// A second relay on the device finds XDP taken.
-		for _, expected := range []string{"xdp", "tc"} {
-			hookName := testenv.Must(attachWithCapabilities(t, "public", unix.CAP_BPF, unix.CAP_NET_ADMIN))(t)
-			testenv.RequireEqual(t, "hook", hookName, expected)
+		for _, test := range []struct{ device, expected string }{{"public", "xdp"}, {"public", "tc"}, {"container", "tc"}} {
+			hookName := testenv.Must(attachWithCapabilities(t, test.device, unix.CAP_BPF, unix.CAP_NET_ADMIN))(t)
+			testenv.RequireEqual(t, "hook of "+test.device, hookName, test.expected)
 		}
 	})
 }
