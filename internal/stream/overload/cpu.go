@@ -42,6 +42,8 @@ const (
 	trustedShare = 0.5
 	// Time beyond maxCostRatio times the unmeasured cost is not that of the counted work, as on an idle node.
 	maxCostRatio = 2
+	// A mixed audience that is playing receives at least usualSentShare of what it reserves, because weak links vary.
+	usualSentShare = 0.9
 	// From busyUtilization on, a write for each frame would leave the core no idle time. A node is busy
 	// from then until it falls below relaxedUtilization.
 	busyUtilization, relaxedUtilization = 0.5, 0.4
@@ -130,7 +132,7 @@ func (m *cpuModel) updateCostFactor(coreCount float64) {
 	factor := coreCount * (utilization.GetRatio(m.busyShare-m.interruptShare, m.actualCost) +
 		utilization.GetRatio(m.interruptShare, m.batchedCost))
 	// Viewers that wait for a match, or watch a still picture, do not show what their video will cost.
-	flowingShare := min(utilization.GetRatio(m.sentRate, m.reservedRate), 1)
+	flowingShare := min(utilization.GetRatio(m.sentRate, usualSentShare*m.reservedRate), 1)
 	if m.reservedRate >= 1 {
 		factor = max(factor, interpolate(unmeasuredCostFactor, factor, flowingShare))
 	}

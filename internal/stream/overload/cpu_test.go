@@ -223,3 +223,16 @@ func TestNodeIsBusyFromHalfOfItsCapacityButNotForWaitingViewers(t *testing.T) {
 		}
 	})
 }
+
+func TestUnusedReservationsOfAPlayingAudienceCostAFastMachineNoCapacity(t *testing.T) {
+	const viewerCount, busyShare, sentShare = 1000, 0.5, 0.92
+	c := New(Limits{CoreCount: 1})
+	admitViewers(c, NewViewer, viewerCount)
+	for now := CPUInterval; now < time.Minute; now += CPUInterval {
+		c.UpdateCPU(now, CPUSample{Elapsed: CPUInterval, BusyShare: busyShare, Work: Work{
+			Writes: viewerCount * fullLoadWriteRate / 4, Reads: viewerCount * fullLoadReadRate / 4,
+			Bytes: viewerCount * DefaultByteRate * sentShare / 4,
+		}})
+	}
+	requireBetween(t, "utilization", c.GetStatus().Utilizations[CPU], busyShare, 1.04*busyShare)
+}
