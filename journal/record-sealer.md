@@ -35,8 +35,12 @@ The first version let a session keep the loop's output buffer between runs. No c
 
 ## Checks
 
-- Records equal those of `crypto/cipher` at all 16,385 lengths, each at 64 alignments of the output, beside guard pages, and under a fuzzer. A relay repeats 769 lengths at its start.
+- Records equal those of `crypto/cipher` at all 16,385 lengths, each at 64 alignments of the output, in both widths, beside guard pages, and under a fuzzer. A relay repeats 769 lengths at its start.
 - Go's client and OpenSSL read records across KeyUpdates that they request. Alerts and `close_notify` arrive in order.
 - Chromium and Firefox play over the sealer in `e2e`. Once, with a key limit of 20 records, they also passed across 23 and 26 KeyUpdates.
 
-Only 512-bit code exists. CPUs with 256-bit VAES (Zen 3) and Arm use the standard library.
+## A wrong guess about CPUs
+
+The prototype and the first version needed AVX-512. The machine that ran the full `main_job` turned out to be a Zen 3, which has VAES only on 256-bit registers,
+so both silently used the standard library there. A profile showed it. The generator now emits both widths, and `tuvalo_fanout_vaes_connections_total` shows the use.
+Arm and older CPUs use the standard library.
