@@ -7,6 +7,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"tuvalo.example/spectator/internal/netio/tlsrecord"
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/stream/listener"
 	"tuvalo.example/spectator/internal/stream/socket"
@@ -205,4 +206,13 @@ func TestDeadlinePrecedesTheLastChunkOnANewConnection(t *testing.T) {
 	chunk := readUntil[*protocol.Chunk](c)
 	requireEqual(t, "the chunk is the last", chunk.IsLast(), true)
 	requireEqual(t, "the frame's age at its deadline", deadline.Time-chunk.CaptureTime, protocol.MaxFrameAge)
+}
+
+func TestOnlyViewersOverTLSUseTheSealer(t *testing.T) {
+	runVariants(t, Config{}, func(t *testing.T, f *fixture) {
+		f.subscribe(Relays, protocol.Subscribe{}).exchangePing()
+		f.subscribe(Viewers, protocol.Subscribe{}).exchangePing()
+		isSealed := f.clientTLS != nil && tlsrecord.CheckSupport() == nil
+		requireEqual(t, "sealed connections", f.engine.counters.sealedConnections.Load(), map[bool]uint64{true: 1}[isSealed])
+	})
 }
