@@ -22,9 +22,9 @@ const (
 type Work [workKindCount]uint64
 
 // relativeCosts are in seconds, on a fast machine's loopback device. They only divide the measured
-// time among the kinds.
+// time among the kinds. A handshake includes the rest of its connection's start, such as the token and slow start.
 var relativeCosts = [workKindCount]float64{
-	Writes: 20e-6, Reads: 5e-6, Bytes: 0.4e-9, ReplayBytes: 1.2e-9, Handshakes: 500e-6, Requests: 120e-6,
+	Writes: 20e-6, Reads: 5e-6, Bytes: 0.4e-9, ReplayBytes: 1.2e-9, Handshakes: 1000e-6, Requests: 120e-6,
 }
 
 const (
