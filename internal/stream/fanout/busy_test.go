@@ -14,8 +14,8 @@ func occupyCPU(engine *VirtualEngine) {
 	for range viewerCount {
 		_ = engine.Controller.Admit(new(overload.Reservation), overload.ChildRelay, overload.DefaultByteRate)
 	}
-	for range 20 {
-		engine.Controller.UpdateCPU(0, overload.CPUSample{Elapsed: overload.CPUInterval, BusyShare: 0.7, Work: overload.Work{
+	for now := overload.CPUInterval; now < 5*time.Second; now += overload.CPUInterval {
+		engine.Controller.UpdateCPU(now, overload.CPUSample{Elapsed: overload.CPUInterval, BusyShare: 0.7, Work: overload.Work{
 			overload.Writes: 2 * viewerCount, overload.Bytes: viewerCount * overload.DefaultByteRate / 4,
 		}})
 	}

@@ -114,11 +114,17 @@ func (g *streamGroup) handleChanges(now time.Duration) {
 func (t *sessionTable) pollSockets(now time.Duration) {
 	for _, event := range t.poller.PollEvents(len(t.slots)) {
 		// A closed socket stays registered while a forked child holds its descriptor.
-		if slot := &t.slots[event.Fd]; slot.followsPlan {
-			slot.events |= rawsocket.Readiness(event.Events)
-		} else if slot.session != nil {
-			t.addEvents(now, slotIndex(event.Fd), rawsocket.Readiness(event.Events))
+		if t.slots[event.Fd].session != nil {
+			t.addSocketEvents(now, slotIndex(event.Fd), rawsocket.Readiness(event.Events))
 		}
+	}
+}
+
+func (t *sessionTable) addSocketEvents(now time.Duration, index slotIndex, events rawsocket.Readiness) {
+	if slot := &t.slots[index]; slot.followsPlan {
+		slot.events |= events
+	} else {
+		t.addEvents(now, index, events)
 	}
 }
 

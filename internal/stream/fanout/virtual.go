@@ -55,7 +55,7 @@ func (e *VirtualEngine) Accept(
 		connection.input.Write(wire)
 		connection.isPeerClosed = wire == nil
 		if s.phase != phaseClosed {
-			e.loop.table.addEvents(e.readClock(), index, rawsocket.Readable|rawsocket.MayBeClosed)
+			e.loop.table.addSocketEvents(e.readClock(), index, rawsocket.Readable|rawsocket.MayBeClosed)
 		}
 	}
 }
