@@ -30,11 +30,12 @@ const (
 	urgentAdvance = 100 * time.Millisecond
 	// urgentFrameAge leaves the rest of protocol.MaxFrameAge for a busy loop and the link.
 	urgentFrameAge = 700 * time.Millisecond
-	// maxDeferral is the wait after which priorityReduced is due. It exceeds the interval
-	// between two planned writes, and leaves a heartbeat within the 300 ms after which a viewer suspects its relay.
-	maxDeferral = 180 * time.Millisecond
-	// earlyDeferral is longer by that interval, so a write that is not due never precedes a reduced viewer.
-	earlyDeferral = maxDeferral + 110*time.Millisecond
+	// maxDeferral is the wait after which priorityReduced is due. A longer one leaves a weak link idle.
+	// See journal/relay-levers.md.
+	maxDeferral = 60 * time.Millisecond
+	// earlyDeferral is longer by more than the interval between two planned writes, so a write that is not
+	// due never precedes a reduced viewer.
+	earlyDeferral = 290 * time.Millisecond
 	// A session is overdue once it has been due for overdueDelay. Longer waits would save few writes.
 	overdueDelay = 200 * time.Millisecond
 	// overdueTimeout as an overdue session leaves a viewer time to resume elsewhere without loss.

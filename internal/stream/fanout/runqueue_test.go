@@ -71,7 +71,7 @@ func TestLiveDelayCountsAnEarlyWaitOnlyUpToThePlannedHold(t *testing.T) {
 	var queue runQueue
 	queue.push(0, 0, priorityReduced)
 	queue.push(time.Second, 1, priorityEarly)
-	requireEqual(t, "delay", queue.getLiveDelay(time.Second+maxDeferral), maxPlannedHold)
+	requireEqual(t, "delay", queue.getLiveDelay(time.Second+180*time.Millisecond), maxPlannedHold)
 	queue.push(time.Second+maxPlannedHold, 1, priorityDue)
 	requireEqual(t, "delay", queue.getLiveDelay(2*time.Second), time.Second)
 }

@@ -327,8 +327,7 @@ export class Subscription {
   #receiveDelivery(connection, delivery) {
     this.#linkKbps = delivery.link_kbps ?? 0;
     this.#failover.dialer.isRelayBusy = delivery.busy ?? false;
-    connection.level = delivery.level;
-    connection.ackInterval = (delivery.ack_interval_ms ?? 0) * MILLISECOND;
+    [connection.level, connection.ackInterval] = [delivery.level, (delivery.ack_interval_ms ?? 0) * MILLISECOND];
     if (delivery.level === 'too_slow') this.#playback.markTooSlow();
   }
 
