@@ -49,6 +49,21 @@ SeaweedFS 4.18 and the whole cluster shared three cores, over loopback. Each fig
 After an outage, 200 small matches moved in 3.6 s, and 8 of 50 MB in 2.7 s, with TLS between the nodes and a proxy before the store.
 Filling took 4 ms for each match, so ten million were not tried. A request for a released match costs the same three requests at any size, but the server's own cost may grow.
 
+`tuvalo-bench history --object-store --window 10s` **misses several limits** on those three cores, which then run nine nodes, the load and the store, on a busy host. It is not known how
+much of that remains with a store on other machines. The second run has the limit of 20 deletions a second, and a busier host, as its empty cluster shows. The limits are in brackets.
+
+| Matches | 5,000 | 2,500 |
+|---|---|---|
+| Start, p99 in ms | 141 (48) | 325 (198) |
+| End | 247 (78) | 376 (348) |
+| Replay ticket | 208 (20) | 649 (63) |
+| Slowest kind of list | 239 (200) | 322 (200) |
+| Deletions per second, and the p99 of saving | 74, and 24 (17) | 20, and 26 (23) |
+| Moves per second of the 12 offered, and the p99 of saving | 11.5, and 35 (27) | Not run |
+| Idle coordinator, cores and MiB of heap | 0.07 and 19 | Not run |
+
+The empty cluster's tickets are for records in etcd, so a ticket that needs three requests to the bucket will hardly come within 1.5 times their latency.
+
 The tests stop one match at each request of a move and of a deletion, and then kill the coordinator, the archive nodes and the store, roll etcd back, or erase it.
 A model-written load also published, kept, deleted, listed and replayed for 100 s on three coordinators and four archive nodes, through 18 kills and 8 pauses of nodes, and one kill and 5 pauses
 of the store. All 769 remaining matches replayed whole there and on a new cluster, none of 130 deleted ones returned, and no object with frames was left over.
