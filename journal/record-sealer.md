@@ -16,7 +16,8 @@ copies each record twice, and its state is spread over several objects that have
 | Own reads too | The prototype had them. They would need a parser for hostile input, so `crypto/tls` keeps them |
 
 `go test ./internal/netio/tlsrecord -bench .` on a busy AMD EPYC guest: a frame of 10,400 bytes takes 0.84 µs against 4.35 for `crypto/cipher` alone,
-and a heartbeat 56 ns against 88. [The relay's gain](relay-levers.md) is measured with the other levers.
+and a heartbeat 56 ns against 88. In a later run the frame took 1.16 µs with 512-bit registers, 2.27 with 256-bit ones, and 4.47.
+Each connection holds about 1 KiB more: 560 bytes of keys, and a `tls.Config` of its own with 464. [The relay's gain](relay-levers.md) is measured with the other levers.
 
 ## One owner of the key
 

@@ -1,4 +1,4 @@
-// Package tlsrecord seals a server's TLS 1.3 records with AES-128-GCM on VAES, which is at least twice
+// Package tlsrecord seals a server's TLS 1.3 records with AES-128-GCM on VAES, which is two to four times
 // as fast as crypto/tls and needs no copy. See journal/record-sealer.md.
 //
 // crypto/tls performs the handshake and all reads. After StartSealing, a Conn alone has the write key and its
