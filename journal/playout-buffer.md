@@ -63,14 +63,14 @@ What is worse or unchanged:
 - At 800 and 500 kbit/s, what remains frozen is the GOPs whose keyframe the relay did not complete. No buffer can show those.
 - The gaps in the sound of `slowdown_1200` and `slowdown_250` are not the player's: the relay had filled the link's queue at the old rate, and packets arrived up to 0.9 and 6.5 s after their
   capture. The first gap is longer than before, probably because the buffer was shallower when the link slowed down.
-- One of 27 runs with sound had 8 pictures up to 56 ms early, for 0.25 s after the audio device of the busy host had skipped 30 ms.
+- One run with sound had 8 pictures up to 56 ms early, for 0.25 s after the audio device of the busy host had skipped 30 ms.
 
 ## Wrong guesses
 
 - The first version skipped 3 frames in CI's failover test, on a host that lost up to 59% of its CPU time. The worker discarded the older pictures once one had waited
   200 ms for the page. That had cost nothing while frames were decoded only as the page took them, but a buffer keeps decoding by its clock. A muted picture now waits for 1 s.
   The failover had also left a delay of 1.5 s for 16 s, which a stall of 0.45 s would turn into stale pictures, so a muted player on a fast link now buffers for at most 0.5 s of jitter.
-  The table above precedes that limit.
+  The table above precedes that limit. With it, three new seeds each had an unevenness of at most 5 ms on `clean`, `batch_100` and `jitter_300`, and `clean` added 64 to 83 ms.
 - A property test on random links found two faults of the first version. Packets that arrived during a pause were played by the previous clock
   after it, up to 1.2 s from their pictures. The first picture after a pause was exempt from the check for lateness.
 - With three frames per write, the delay with sound was 390 ms for arrivals within 116 ms. The buffer was not the cause: the page's lead
