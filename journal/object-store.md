@@ -12,7 +12,7 @@ a deletion or an ID must hold without them. [The format](../internal/objectstore
 | What orders two changes of a released match? | etcd. The record returns there for the request, so preconditions, refusals and retries are the existing code | Conditional writes, which not every server has |
 | What do the nodes store on a release? | An ordinary tombstone. Compaction, repair, digests and the copying of tombstones stay as they are, and the import asks the bucket before it believes one | A second kind of tombstone. Four places copy tombstones by key alone, and each would have turned a release into a deletion |
 | Is an ID taken? | The bucket says, with a timeout of 200 ms, and etcd keeps four bytes for each released ID. That is 40 MB in 65,536 keys for ten million | A key for each ID, which is the index that filled the heap. Only the bucket, which in an outage must refuse every start or admit every reuse. Only the hashes, which need a scan of the bucket after each loss of etcd |
-| Whose recording is it? | That of a random directory, which etcd and a majority of the archive nodes name | A name derived from the credentials or addresses, which two clusters can share |
+| Whose recording is it? | That of a random directory, which etcd and at least half of the archive nodes name | A name derived from the credentials or addresses, which two clusters can share |
 | Which SDK? | The AWS SDK's S3 client alone. Without its `config` package it has no credential chain, so it cannot contact a metadata address | Its transfer manager, which has its own checksum setting and no read-back |
 
 ## What cannot be distinguished
@@ -30,7 +30,8 @@ A deletion finds no object. Either none was uploaded, or a paused coordinator is
 - SeaweedFS lists names beyond the prefix if `start-after` follows it. The first test of pages found that, before any deletion used such a list.
 - SeaweedFS accepts one write and then delays all others until 15 s after its start. The test server counted as ready too early, and the first tests took 30 to 55 s each.
 - An upload continues when the coordinator turns to another node, so it could end after the release had removed the others, and stay for good. A node now removes a result that nobody fetches.
-- After a loss of etcd, the first archive node to return was enough to choose a new directory, which the nodes never stored. The choice now waits until no majority can name an earlier one.
+- After a loss of etcd, the first archive node to return was enough to choose a new directory, which the nodes never stored. The choice now waits until the silent nodes cannot name an earlier one.
+  An independent check still got a second directory on four nodes with emptied disks, and the next loss of etcd disowned its 11 matches. Half of the nodes now suffice, and uploads go only to a directory that they name.
 - `tuvalo backup` took a cluster whose matches had all moved for one that had lost them, and refused to replace the previous file.
 
 ## Measurements

@@ -150,18 +150,20 @@ func (t *Tier) ensureFrames(ctx context.Context, match store.Match) (_ store.Mat
 
 // uploadFrames asks the live holders in random order, which spreads the uploads over all nodes.
 func (t *Tier) uploadFrames(ctx context.Context, match *cluster.MatchRecord) (cluster.StoredObject, error) {
-	holders, owned := match.ListHolders(), t.listOwned()
+	holders, directory := match.ListHolders(), t.uploadDirectory.Load()
 	nodes := slices.DeleteFunc(slices.Clone(t.ListArchives()), func(report membership.Report) bool {
 		return !report.Live || !slices.Contains(holders, report.ID)
 	})
-	if len(nodes) == 0 || len(owned) == 0 {
-		return cluster.StoredObject{}, fmt.Errorf("none of its archive nodes %v is live, or the cluster has no directory", holders)
+	if len(nodes) == 0 {
+		return cluster.StoredObject{}, fmt.Errorf("none of its archive nodes %v is live", holders)
+	} else if directory == nil {
+		return cluster.StoredObject{}, errors.New("fewer than half of the archive nodes have confirmed the cluster's directory")
 	}
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	slices.SortStableFunc(nodes, func(a, b membership.Report) int {
 		return cluster.CompareBools(a.SlowLagMillis > 0, b.SlowLagMillis > 0)
 	})
-	request := nodeapi.UploadRequest{Match: *match, URL: t.GetLocation(), Directory: owned[0]}
+	request := nodeapi.UploadRequest{Match: *match, URL: t.GetLocation(), Directory: *directory}
 	var firstError error
 	for _, node := range nodes {
 		var response nodeapi.Response[cluster.StoredObject]

@@ -29,12 +29,12 @@ func newReports(values string, setLoad func(*cluster.Load, string)) (reports []m
 	return reports
 }
 
-func TestOnlyAMajorityOfNodesNamesTheDirectory(t *testing.T) {
+func TestOnlyHalfOfTheNodesCanNameTheDirectory(t *testing.T) {
 	directories := map[string]string{"a": bucket.NewDirectory(), "b": bucket.NewDirectory()}
 	for values, expected := range map[string]string{
 		"": "wait", "-": "wait", "a": "wait", "a -": "wait", "a - down": "wait", "a a - down down": "wait",
 		"- -": "new", "- - down": "new", "a - -": "new", "a b -": "new", "a a - - -": "new",
-		"a a": "a", "a a down": "a", "b a a": "a",
+		"a a": "a", "a a down": "a", "b a a": "a", "a a - -": "a",
 	} {
 		known := collectDirectories(newReports(values, func(load *cluster.Load, value string) {
 			load.ObjectStore = &cluster.ObjectStoreHealth{Directory: directories[value]}

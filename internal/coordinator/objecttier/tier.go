@@ -80,10 +80,12 @@ type Tier struct {
 	Config
 	bucket *bucket.Bucket
 	// owned is nil until it has been read from etcd.
-	owned      atomic.Pointer[[]string]
-	lookups    singleflight.Group
-	listSlots  *semaphore.Weighted
-	logLimiter rate.Sometimes
+	owned atomic.Pointer[[]string]
+	// uploadDirectory is the last owned one that the nodes have agreed on, or nil. A loss of etcd would disown any other.
+	uploadDirectory atomic.Pointer[string]
+	lookups         singleflight.Group
+	listSlots       *semaphore.Weighted
+	logLimiter      rate.Sometimes
 
 	moves, purges, expiries *queue
 	expiryLimiter           *rate.Limiter
@@ -137,7 +139,7 @@ func (t *Tier) listOwned() []string {
 
 // nodeDirectories is what the archive nodes know of the cluster's directory.
 type nodeDirectories struct {
-	// agreed is the directory that most nodes name, or empty. One node does not suffice, because its disk may be another cluster's.
+	// agreed is the directory that at least half of the nodes name, or empty. One node does not suffice, because its disk may be another cluster's.
 	agreed string
 	// isSettled is true if the nodes that have not reported cannot agree on one.
 	isSettled  bool
@@ -149,6 +151,7 @@ func countMajority(nodeCount int) int { return max(nodeCount, nodeapi.ReplicaCou
 
 func collectDirectories(reports []membership.Report) (known nodeDirectories) {
 	counts, highestCount, silentCount := map[string]int{}, 0, max(len(reports), nodeapi.ReplicaCount)
+	requiredCount := (silentCount + 1) / 2 // with more than half, an even split would never agree
 	for _, report := range reports {
 		health := report.Load.ObjectStore
 		if !report.Live || health == nil {
@@ -158,16 +161,16 @@ func collectDirectories(reports []membership.Report) (known nodeDirectories) {
 			continue
 		}
 		counts[health.Directory]++
-		if highestCount = max(highestCount, counts[health.Directory]); counts[health.Directory] >= countMajority(len(reports)) {
+		if highestCount = max(highestCount, counts[health.Directory]); counts[health.Directory] >= requiredCount {
 			known.agreed = health.Directory
 		}
 	}
-	known.isSettled = highestCount+silentCount < countMajority(len(reports))
+	known.isSettled = highestCount+silentCount < requiredCount
 	return known
 }
 
 // updateDirectories gives a cluster a directory of its own. The archive nodes store its name too, so coordinators
-// that have lost etcd own it again. Uploads go to the first of t.owned.
+// that have lost etcd own it again.
 func (t *Tier) updateDirectories(ctx context.Context) error {
 	owned, err := t.Store.ListDirectories(ctx)
 	if err != nil {
@@ -175,7 +178,9 @@ func (t *Tier) updateDirectories(ctx context.Context) error {
 	}
 	known := collectDirectories(t.ListArchives())
 	slices.SortStableFunc(owned, func(a, b string) int { return cluster.CompareBools(b == known.agreed, a == known.agreed) })
-	t.owned.Store(&owned)
+	if t.owned.Store(&owned); slices.Contains(owned, known.agreed) {
+		t.uploadDirectory.Store(&known.agreed)
+	}
 	for _, directory := range append([]string{known.agreed}, t.Adopted...) {
 		if directory != "" && !slices.Contains(owned, directory) {
 			t.Logger.Warn("taking over a directory of the object store", "directory", directory)
