@@ -77,8 +77,8 @@ Three checks had tested less than they claimed:
 - **The load for gaps often made none,** because the third node or an origin kept the frames. It now stops all three, restarts both origins, and fails without a gap.
 - **A successful end request bound no later answer during a fault.** A new mutation showed that. Of 57 mutations, 56 are detected, and one had no candidate in that history.
 
-Two of the tightened rules were then too strict, and failed on documented behavior: a stale description of an ended match, and viewers and lists of a reused ID. A deletion that is cut from
-every archive node now counts from its confirmation. Nobody else has reviewed these three changes.
+Some tightened rules were then too strict, and failed on documented behavior: a stale description of an ended match, and the viewers, lists and empty replay of a reused ID. A deletion that is cut from
+every archive node, or that a loss of etcd follows within 2 s, now counts from its confirmation. Nobody else has reviewed these changes.
 
 ### The missed frames of seed 5634182
 
@@ -97,6 +97,26 @@ The client is corrected. The two runs of `main_job` that [lost frames](audio-del
 
 With correct Acks, half of the connections were still paced 12 s after the loss, without losing frames. In both such runs, one relay took the loss for a full uplink, and refused replays as `overloaded` up to 70 s later.
 
+### Results
+
+Each round has three histories, a load with power losses, one with gaps, one with operators' procedures, and an upgrade from `6194cdb`.
+
+| Seeds | Product | Checks that passed |
+|---|---|---|
+| 5688941 to 5688946 | With the [remaining cases of ledgers](ledger-remainders.md) | 5 of 7 |
+| 5692471 to 5692476 | The same | 4 of 7. One failure was the new demand for a gap |
+| 5700091 to 5700096 | With the fixes of restores | 5 of 7 |
+| 5702651 to 5702656 | With the [index of matches](match-index.md) | 4 of 7 |
+| 5729521 to 5729526 | With the fixes below, and lists by prefix and by end | 6 of 7 |
+| 5735031 to 5735036 | With the later changes of the scheduler and the relays | 6 of 7. The failure was the checker's, on a reused ID |
+| 9301 to 9303 | With an object store that is killed, paused and cut off | 0 of 3. The host took half of the CPU time, and all violate rules with a time limit |
+| 9311 to 9313 | The same without that, and 180 moved matches | 2 of 3 |
+
+No run lost a saved frame, and none changed a finished recording after the first finding below. Of the 111 reproductions, 109 passed on the first attempt, and the other two show the default of LD10.
+
+Data of all three releases opened with identical frames, with and without the coordinators' data. A finished match's playlist and segments kept their bytes, apart from the target duration of `3c65ee8`,
+which `6194cdb` had already raised. The initialization segments, and the MP4 file of `6194cdb`, changed together with their ETags. `8af61b8` served none of these.
+
 ### Findings
 
 | Seed | What the history showed | Cause and outcome |
@@ -104,11 +124,14 @@ With correct Acks, half of the connections were still paced 12 s after the loss,
 | 5634182, repeated | A finished MP4 file differed between two reads | The match began without an archive quorum, so its first descriptor had no ledger and counted as one of `3c65ee8`. `TestEpochThatStartsBeforeItsFirstLedgerIsNoLegacyRecord` |
 | 5688943 | A restore undid a confirmed change of the title | [Fixed](match-record.md#a-reschedule-that-a-restore-undid) |
 | 5688943, 5692473 | Unmarked lists and tickets showed started matches as scheduled during a restore | [Fixed](stale-answers.md#decision) |
-| 5702651, 5702652 | Waiting viewers stopped 14 to 20 s after their relays knew of the end | The ticket that confirms an end waited for an interval that earlier faults had doubled. `TestWaitingViewerConfirmsEachEndSoonHoweverManyTicketsPreceded` |
+| 5702651, 5702652 | Waiting viewers stopped 14 to 20 s after their relays knew of the end | The ticket that confirms an end waited for an interval that earlier faults had doubled. `TestWaitingViewerConfirmsEachEndSoonHoweverManyTicketsPreceded`. **Open** in the browser's client |
 | 5700091 | A coordinator logged a panic | etcd closes a connection that way. `TestRefusedRaftMessageAbortsItsConnectionAndOtherPanicsRemain` |
 | 5700092 | A relay served a match 5.3 s after a coordinator described it as deleted | All coordinators were cut from all nodes, and the deletion had answered `unavailable`. No relay can tell that from an outage without a deletion. The 5 s count from its confirmation |
 | 5688942 | The load's own clients missed 6 s of frames | They dropped their ticket while no coordinator ran. They keep it now |
 | 5692471 | A replay was `unavailable` 40 ms after the grant of a scheduled match | **Open.** A coordinator that had paused for 110 ms still had the schedule in its cache, and the record reaches the archive nodes after 100 ms. The match had no frame, and the next request succeeded |
+| 5729522 | One viewer missed 8 frames during a decommission | Seven checks kept nine cores 90% busy, and ages rose to 1.3 s in five matches. With two clusters on those cores, the same seed and fault gave at most 0.1 s, twice |
+| 9313 | The end of the cluster's own match was `forbidden`, as that of another cluster | After a loss of etcd, the coordinators created a second directory in the object store, and 11 matches moved there. The archive nodes named only the first, so the next loss made them foreign. Uploads now go only to a directory that the nodes name |
+| 9302 | The index of a moved match was `unavailable` | **Open.** Its URL named three former nodes, of which two were down and one removed, and the coordinator's answer took over 500 ms. The relay then does not try the object store |
 
 Two experiments on packet loss (seeds 9114 and 9115) violated rules with a time limit while three clusters shared nine cores with two test suites. They were not traced further.
 The load now records the idle time of its cores and any stall of the host, and keeps a failed run's history on disk.
