@@ -14,6 +14,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [Measuring a cluster with a long history](history-benchmark.md)
 - [The peak in 128 sites](peak.md)
 - [Audit findings](audit.md)
+- [An independent check of the features for a final](final-features-check.md)
 - [What the capacity benchmark measures](capacity-benchmark.md)
 
 ## Choosing frames for weak links
