@@ -51,5 +51,7 @@ Retention therefore surveys again after it has read the candidates, and uses the
 ## What still grows
 
 - A coordinator's start and memory grow with the records in etcd, as etcd's own do.
+- An archive node's start lists all segment files, which takes about 0.3 s for 70,000. Avoiding that needs another layout of the directory.
+- After a compaction of etcd, the check for a further one counts all keys.
 - After a change of the archive nodes, each coordinator lists all tombstones, in a twentieth of the time.
 - Matches with lost frames, and those of earlier releases until they are decided, are read in every pass.
