@@ -51,6 +51,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [Viewers per core with real round trips](wan-capacity.md)
 - [The cost of admitting a viewer](tls-handshakes.md)
 - [Making `wide_tree` tolerate a slower machine](wide-tree.md)
+- [Why lossy viewers are expensive](lossy-viewers.md)
 - [Why the last hop stays on TCP](webtransport.md)
 - [Optimizations that were removed](removed-optimizations.md)
 

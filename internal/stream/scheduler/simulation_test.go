@@ -321,7 +321,7 @@ func (s *simulation) reportTransportState(now time.Duration) {
 	s.transportStateCount++
 	s.traceTransport(now, control)
 	tcp.hasShortQueue, tcp.pathDelay = control.HasShortQueue, control.PathDelay
-	tcp.SetMaxPacingRate(control.MaxPacingRate)
+	tcp.SetMaxPacingRate(control.MaxPacingRate, control.BurstTime)
 	if control.ShouldRestart && s.tcp.Algorithm == tcplink.BBR {
 		s.restartCount++
 		tcp.SetAlgorithm(now, tcplink.BBR)

@@ -20,6 +20,11 @@ const (
 	overflowMemory = 20 * time.Second
 	// TCP may send into a short queue at pacingGain times the link's rate, so that a higher rate can show.
 	pacingGain = 1.35
+	// Each burst costs the relay a timer interrupt. A slow link's bursts may fill 1/burstsPerQueue of the queue that its
+	// latest overflow showed, to which delayed acknowledgements may have added maxAckDelay. See journal/lossy-viewers.md.
+	burstsPerQueue    = 3
+	maxAckDelay       = 40 * time.Millisecond
+	maxPacedBurstTime = 40 * time.Millisecond
 	// Retransmissions hold up a byte for a round trip for each lossPerRoundTrip of the loss
 	// ratio. A margin above maxRecoveryTime would leave a distant viewer no frames.
 	lossPerRoundTrip = 0.015
@@ -55,8 +60,9 @@ type TransportState struct {
 // TransportControl is what the scheduler asks of the sender's TCP.
 type TransportControl struct {
 	// MaxPacingRate is 0 unless the path may have a short queue. Then it limits the bytes per second,
-	// retransmissions included. TCP should also send no bursts.
+	// retransmissions included. TCP should then send no more at once than BurstTime at that rate, or two segments.
 	MaxPacingRate float64
+	BurstTime     time.Duration
 	// HasShortQueue asks TCP to retransmit no expired frame.
 	HasShortQueue bool
 	// PathDelay is how long before its deadline TCP must have transmitted a frame for the last time. It is 0
@@ -74,6 +80,8 @@ type transportEstimate struct {
 	hasShortQueue              bool
 	latest                     TransportState
 	overflowTime, restartTime  time.Duration
+	// fullQueueDelay is how long packets waited at the latest overflow.
+	fullQueueDelay time.Duration
 	// The link has been paced since pacingTime, most recently at pacingRate.
 	pacingTime time.Duration
 	pacingRate float64
@@ -110,7 +118,9 @@ func (s *Subscriber) SetTransportState(now time.Duration, state TransportState) 
 	transport.crossedBytes = link.ackedBytes + uint64(max(min(heldBytes, maxHeldBytes), 0))
 	link.roundTrip = max(link.roundTrip, min(state.MinRoundTrip, link.roundTripLimit))
 
-	transport.updateLossRatios(state)
+	if transport.updateLossRatios(state); transport.isOverflowing() {
+		transport.fullQueueDelay = transport.getQueueDelay()
+	}
 	if transport.isOverflowing() || now-transport.overflowTime < overflowMemory && s.slowTime > 0 {
 		transport.overflowTime = now
 	}
@@ -157,6 +167,7 @@ func (s *Subscriber) driveShortQueue() (control TransportControl) {
 	if s.state == stateReduced {
 		link.recoveryTime = min(state.MinRoundTrip, maxRecoveryTime) + 2*shortQueueTime
 		control.PathDelay = state.MinRoundTrip / 2
+		control.BurstTime = min(max(s.transport.fullQueueDelay-maxAckDelay, 0)/burstsPerQueue, maxPacedBurstTime)
 	} else if s.slowTime > maxOverflowTime {
 		// These frames were sent without that margin for the queue.
 		control.PathDelay = state.RoundTrip - state.MinRoundTrip/2

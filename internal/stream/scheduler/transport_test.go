@@ -82,6 +82,31 @@ func TestOnlyAnOverflowLimitsThePacingRate(t *testing.T) {
 	}
 }
 
+func TestOnlyASlowLinkGetsBurstsAndTheyFitItsQueue(t *testing.T) {
+	const minRoundTrip = 100 * millisecond
+	f := newFixture(Options{})
+	state := TransportState{HeldBytes: 1, MinRoundTrip: minRoundTrip}
+	for _, step := range []struct {
+		name                 string
+		linkState            linkState
+		lossPercent          uint32
+		queueDelay, expected time.Duration
+	}{
+		{"random loss", stateReduced, 2, 200 * millisecond, 0},
+		{"an overflow of a link that may be fast", stateProbing, 40, 200 * millisecond, 0},
+		{"a queue of 200 ms", stateReduced, 40, 200 * millisecond, maxPacedBurstTime},
+		{"a queue of 100 ms", stateReduced, 40, 100 * millisecond, 20 * millisecond},
+		{"a stall without an overflow", stateReduced, 0, time.Second, 20 * millisecond},
+		{"a policer", stateReduced, 40, 0, 0},
+	} {
+		f.state, state.RoundTrip = step.linkState, minRoundTrip+step.queueDelay
+		state.PacketCount, state.LossCount = state.PacketCount+100, state.LossCount+step.lossPercent
+		if burstTime := f.SetTransportState(f.now, state).BurstTime; burstTime != step.expected {
+			t.Errorf("%s: BurstTime = %v; expected %v", step.name, burstTime, step.expected)
+		}
+	}
+}
+
 func TestShortQueueRestartsOnlyASenderLimitedViewerThatMayBeFast(t *testing.T) {
 	for name, test := range map[string]struct {
 		linkState     linkState

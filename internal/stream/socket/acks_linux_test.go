@@ -115,7 +115,7 @@ func TestFilterIsArmedOnlyWithSACKAndWithoutAPacingLimit(t *testing.T) {
 				now := clock.Now() + time.Hour
 				testenv.RequireEqual(t, "UpdateAckFilter", s.UpdateAckFilter(now), sack == "1")
 				testenv.RequireEqual(t, "IsArmed", s.acks.flow.IsArmed(), sack == "1")
-				s.limitPacingRate(100_000)
+				s.limitPacingRate(100_000, 0)
 				testenv.RequireEqual(t, "UpdateAckFilter with a pacing limit", s.UpdateAckFilter(now+time.Hour), false)
 				testenv.RequireEqual(t, "IsArmed with a pacing limit", s.acks.flow.IsArmed(), false)
 			})

@@ -19,8 +19,8 @@ const (
 	fallbackCongestionControl = "cubic"
 	// Beyond maxUnpacedRoundTrip, the window that the first loss halves recovers too slowly.
 	maxUnpacedRoundTrip = 60 * time.Millisecond
-	// Under a pacing limit, offload packets have about the size that the kernel chooses by default.
-	maxBurstTime         = time.Millisecond
+	// Under a pacing limit, offload packets have at least about the size that the kernel chooses by default.
+	minBurstTime         = time.Millisecond
 	minBurstSegmentCount = 2
 	// A limit that changes by less than pacingRateTolerance is not worth a system call.
 	pacingRateTolerance = 1.0 / 16
@@ -31,6 +31,7 @@ type congestionSelector struct {
 	// isLossless is true on losslessCongestionControl.
 	isLossless    bool
 	maxPacingRate float64
+	burstTime     time.Duration
 }
 
 // selectInitialAlgorithm takes a socket that has inherited losslessCongestionControl.
@@ -49,7 +50,7 @@ func (s *Socket) startPacing() {
 
 // ControlTransport also starts bbr at a connection's first loss.
 func (s *Socket) ControlTransport(control scheduler.TransportControl) {
-	s.limitPacingRate(control.MaxPacingRate)
+	s.limitPacingRate(control.MaxPacingRate, control.BurstTime)
 	switch {
 	case s.congestion.isLossless:
 		if s.tcp.hasLeftSlowStart {
@@ -64,17 +65,17 @@ func (s *Socket) ControlTransport(control scheduler.TransportControl) {
 
 // limitPacingRate takes bytes per second, or 0 for no limit. TCP paces only between offload
 // packets, which deploy/sysctl.conf lets grow beyond a short queue, so it limits their size too.
-func (s *Socket) limitPacingRate(byteRate float64) {
-	if math.Abs(byteRate-s.congestion.maxPacingRate) <= pacingRateTolerance*byteRate {
+func (s *Socket) limitPacingRate(byteRate float64, burstTime time.Duration) {
+	if math.Abs(byteRate-s.congestion.maxPacingRate) <= pacingRateTolerance*byteRate && burstTime == s.congestion.burstTime {
 		return
 	}
 	limit, burstSize := uint64(math.MaxUint64), 0
 	if byteRate > 0 {
 		s.disarmAckFilter()
-		segmentCount := max(int(byteRate*maxBurstTime.Seconds())/s.tcp.segmentSize, minBurstSegmentCount)
+		segmentCount := max(int(byteRate*max(burstTime, minBurstTime).Seconds())/s.tcp.segmentSize, minBurstSegmentCount)
 		limit, burstSize = uint64(byteRate), segmentCount*s.tcp.segmentSize
 	}
-	s.congestion.maxPacingRate = byteRate
+	s.congestion.maxPacingRate, s.congestion.burstTime = byteRate, burstTime
 	s.raw.SetBurstSize(burstSize)
 	// It fails only for a closed socket, and then the next write does too.
 	_ = unix.SetsockoptUint64(s.descriptor, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, limit)

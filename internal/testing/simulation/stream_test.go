@@ -141,7 +141,7 @@ func (s serverSocket) ControlTransport(control scheduler.TransportControl) {
 	if s.tcp == nil {
 		return
 	}
-	s.tcp.SetMaxPacingRate(control.MaxPacingRate)
+	s.tcp.SetMaxPacingRate(control.MaxPacingRate, control.BurstTime)
 	if control.ShouldRestart {
 		s.tcp.SetAlgorithm(s.owner.world.now, tcplink.BBR)
 	}

@@ -76,8 +76,9 @@ type Connection struct {
 
 	smoothedRoundTrip, roundTripDeviation time.Duration
 	nextSendTime, timerStart              time.Duration
-	// maxPacingRate is 0 or set by SetMaxPacingRate.
+	// maxPacingRate and burstTime are 0 or set by SetMaxPacingRate.
 	maxPacingRate float64
+	burstTime     time.Duration
 	// The current offload packet has offloadBytes so far. Pacing allows the next one at pacedTime.
 	offloadBytes int
 	pacedTime    time.Duration
@@ -111,8 +112,10 @@ func (c *Connection) SetAlgorithm(now time.Duration, algorithm Algorithm) {
 }
 
 // SetMaxPacingRate limits the bytes per second, as the socket option SO_MAX_PACING_RATE does, and
-// the offload packets to two segments. With 0 there is no limit.
-func (c *Connection) SetMaxPacingRate(byteRate float64) { c.maxPacingRate = byteRate }
+// the offload packets to burstTime at that rate, or two segments. With a byteRate of 0 there is no limit.
+func (c *Connection) SetMaxPacingRate(byteRate float64, burstTime time.Duration) {
+	c.maxPacingRate, c.burstTime = byteRate, burstTime
+}
 
 // GetRoundTrip returns the smoothed round-trip time.
 func (c *Connection) GetRoundTrip() time.Duration { return c.smoothedRoundTrip }
@@ -292,7 +295,7 @@ func (c *Connection) scheduleNextSend(now time.Duration, size int) {
 	}
 	offloadLimit := c.link.config.OffloadBytes
 	if c.maxPacingRate > 0 {
-		offloadLimit = min(offloadLimit, 2*SegmentSize)
+		offloadLimit = min(offloadLimit, max(int(c.maxPacingRate*c.burstTime.Seconds())/SegmentSize, 2)*SegmentSize)
 	}
 	c.nextSendTime = now
 	if c.offloadBytes += size; c.offloadBytes >= offloadLimit || !c.hasDataToSend() || !c.hasWindow() {
