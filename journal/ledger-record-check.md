@@ -111,8 +111,9 @@ Each round has three histories, a load with power losses, one with gaps, one wit
 | 5735031 to 5735036 | With the later changes of the scheduler and the relays | 6 of 7. The failure was the checker's, on a reused ID |
 | 9301 to 9303 | With an object store that is killed, paused and cut off | 0 of 3. The host took half of the CPU time, and all violate rules with a time limit |
 | 9311 to 9313 | The same without that, and 180 moved matches | 2 of 3 |
+| 9313 and 9323 | With the fix of its directories | 0 of 2. Each used one directory. The checker cannot yet judge a deleted ID that is scheduled again, or an alias |
 
-No run lost a saved frame, and none changed a finished recording after the first finding below. Of the 111 reproductions, 109 passed on the first attempt, and the other two show the default of LD10.
+No run lost a saved frame of a match that the load could identify, and none changed a finished recording after the first finding below. Of the 111 reproductions, 109 passed on the first attempt, and the other two show the default of LD10.
 
 Data of all three releases opened with identical frames, with and without the coordinators' data. A finished match's playlist and segments kept their bytes, apart from the target duration of `3c65ee8`,
 which `6194cdb` had already raised. The initialization segments, and the MP4 file of `6194cdb`, changed together with their ETags. `8af61b8` served none of these.
@@ -131,6 +132,8 @@ which `6194cdb` had already raised. The initialization segments, and the MP4 fil
 | 5692471 | A replay was `unavailable` 40 ms after the grant of a scheduled match | **Open.** A coordinator that had paused for 110 ms still had the schedule in its cache, and the record reaches the archive nodes after 100 ms. The match had no frame, and the next request succeeded |
 | 5729522 | One viewer missed 8 frames during a decommission | Seven checks kept nine cores 90% busy, and ages rose to 1.3 s in five matches. With two clusters on those cores, the same seed and fault gave at most 0.1 s, twice |
 | 9313 | The end of the cluster's own match was `forbidden`, as that of another cluster | After a loss of etcd, the coordinators created a second directory in the object store, and 11 matches moved there. The archive nodes named only the first, so the next loss made them foreign. Uploads now go only to a directory that the nodes name |
+| 9323 | An ended match was published again, and the first got an alias | etcd had been lost, and the object store was cut from the coordinators. [The manual](../docs/object-storage.md#several-clusters) allows that. The load did not replay the alias |
+| 9323 | A list by ID had that alias before its original ID | **Open.** The order was wrong within a page or between two |
 | 9302 | The index of a moved match was `unavailable` | **Open.** Its URL named three former nodes, of which two were down and one removed, and the coordinator's answer took over 500 ms. The relay then does not try the object store |
 
 Two experiments on packet loss (seeds 9114 and 9115) violated rules with a time limit while three clusters shared nine cores with two test suites. They were not traced further.
