@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 
 	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/protocol"
@@ -41,6 +42,9 @@ type Client struct {
 	// ticketClient sends ticket requests, replayClient those for recordings and lists, and priorityClient all others.
 	ticketClient, replayClient, priorityClient *http.Client
 	coordinators                               *httpapi.ServerList
+	// sharesTickets is true during a join in one connection, and after one that did not get its frames there. Other
+	// viewers then use ticketClient, whose connections cost a server no further handshake.
+	sharesTickets atomic.Bool
 }
 
 // New returns a client. It makes no connection yet.

@@ -98,32 +98,6 @@ type queuedFrame struct {
 
 // Watch starts watching match. ctx bounds only this call.
 func (c *Client) Watch(ctx context.Context, match string, options WatchOptions) (*Viewer, error) {
-	var ticket protocol.Ticket
-	var token string
-	action := "watch"
-	if options.Wait {
-		action = waitAction
-	}
-	requestTicket := func() (err error) {
-		token, err = c.postAction(ctx, match, action, &ticket)
-		return err
-	}
-	var err error
-	if options.Wait {
-		// ctx may allow hours of polling, so it cannot end a hung call of the token source.
-		requestTicket = func() (err error) {
-			if token, err = c.renewToken(ctx, match); err != nil {
-				return err
-			}
-			return c.postWithToken(ctx, match, action, token, &ticket)
-		}
-		err = pollForMatch(ctx, requestTicket(), requestTicket)
-	} else {
-		err = retryRequest(ctx, joinRetryInterval, isOverloaded, requestTicket)
-	}
-	if err != nil {
-		return nil, err
-	}
 	v := &Viewer{driver: transport.NewDriver(c.options.TLS), frameArrived: make(chan struct{}, 1)}
 	v.lifetime, v.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	context.AfterFunc(v.lifetime, func() {
@@ -131,19 +105,22 @@ func (c *Client) Watch(ctx context.Context, match string, options WatchOptions) 
 		v.driver.Stop()
 	})
 
-	handler := &viewerHandler{Viewer: v, refresher: newRefresher(), ticketAction: action}
-	v.status.WaitState = ticket.State
+	handler := &viewerHandler{Viewer: v, refresher: newRefresher(), ticketAction: "watch"}
+	if options.Wait {
+		handler.ticketAction = waitAction
+	}
 	config := subscription.Config{
 		Timing: subscription.ViewerTiming, BaseLayerOnly: options.BaseLayerOnly, Audio: options.Audio, Events: options.Events,
 		ExcludesT2:        options.ExcludesT2,
 		AcceptsReordering: options.AcceptsReordering, Waits: options.Wait, DefersAcks: true, Seed: rand.Uint64(),
 	}
 	handler.session = subscription.New(config, v.driver, handler)
-	handler.session.SetToken(token)
-	handler.token.Store(&token)
 	v.driver.Start(handler.session)
-	v.driver.Do(func(now time.Duration) { handler.session.SetTicket(now, ticket) })
-	go handler.refresher.run(v.lifetime, token, func(triggered bool) string { return handler.refresh(c, match, triggered) })
+	if err := handler.fetchFirstTicket(ctx, c, match, options.Wait); err != nil {
+		v.Close()
+		return nil, err
+	}
+	go handler.refresher.run(v.lifetime, *handler.token.Load(), func(triggered bool) string { return handler.refresh(c, match, triggered) })
 	return v, nil
 }
 
@@ -231,6 +208,8 @@ type viewerHandler struct {
 	// Each renewal stores a new pointer in token. refusedToken is that of the last ticket request if it was refused.
 	token        atomic.Pointer[string]
 	refusedToken *string
+	// joinAnswer is not nil while the first connection may bring the ticket. It takes nil if that has failed.
+	joinAnswer chan *protocol.JoinAnswer
 }
 
 // refresh renews the token, and the candidates too if the session asked for them. It returns the latest token.
@@ -268,8 +247,7 @@ func (h *viewerHandler) renewToken(c *Client, match string) {
 	renewal := h.renewals.DoChan(match, func() (any, error) {
 		token, err := c.renewToken(h.lifetime, match)
 		if err == nil {
-			h.token.Store(&token)
-			h.driver.Do(func(time.Duration) { h.session.SetToken(token) })
+			h.setToken(token)
 		}
 		return nil, err
 	})
@@ -277,6 +255,17 @@ func (h *viewerHandler) renewToken(c *Client, match string) {
 	case <-renewal:
 	case <-time.After(renewalWaitTimeout):
 	}
+}
+
+func (h *viewerHandler) setToken(token string) {
+	h.token.Store(&token)
+	h.driver.Do(func(time.Duration) { h.session.SetToken(token) })
+}
+
+func (h *viewerHandler) setWaitState(state protocol.MatchState) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.status.WaitState = state
 }
 
 func (h *viewerHandler) HandleConnect(_ time.Duration, endpoint protocol.Endpoint) {
@@ -318,13 +307,18 @@ func (h *viewerHandler) HandleControl(_ time.Duration, message protocol.Message)
 	if config, ok := message.(*protocol.StreamConfig); ok {
 		h.config = *config
 	} else if end, ok := message.(*protocol.End); ok && end.Interrupted {
-		h.mutex.Lock()
-		defer h.mutex.Unlock()
-		h.status.WaitState = protocol.MatchInterrupted
+		h.setWaitState(protocol.MatchInterrupted)
+	} else if answer, ok := message.(*protocol.JoinAnswer); ok {
+		h.setWaitState(answer.Ticket.State)
+		h.finishJoin(answer)
 	}
 }
 
-func (h *viewerHandler) RequestTicket() { h.refresher.trigger() }
+func (h *viewerHandler) RequestTicket() {
+	if !h.finishJoin(nil) {
+		h.refresher.trigger()
+	}
+}
 
 func (h *viewerHandler) HandleFinish(err error) {
 	if err != nil && protocol.AsError(err).Code == protocol.CodeMatchEnded {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -66,5 +67,35 @@ func TestWaitingViewerOutlastsTwoCoordinatorsThatAreDown(t *testing.T) {
 	t.Cleanup(survivor.Close)
 	viewerClient := testenv.Must(New(Options{Coordinators: []string{survivor.URL}}))(t)
 	viewerClient.coordinators.URLs = []string{survivor.URL, down.URL, down.URL}
+	viewerClient.sharesTickets.Store(true) // so that the first request is one for a ticket
 	testenv.Must(viewerClient.Watch(t.Context(), "m", WatchOptions{Wait: true}))(t).Close()
+}
+
+func TestOnlyTheFirstOfAClientsViewersTriesAServerThatServesNoVideo(t *testing.T) {
+	const viewerCount = 3
+	var joinCount, ticketCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost {
+			ticketCount.Add(1)
+			httpapi.WriteJSON(w, http.StatusOK, protocol.Ticket{Match: "m"})
+			return
+		}
+		joinCount.Add(1)
+		subscribe, err := protocol.ParseJoinSubprotocols(request.Header.Get("Sec-WebSocket-Protocol"))
+		if err != nil || subscribe.Token != "secret" || request.RequestURI != protocol.SubscribePath {
+			t.Errorf("the handshake for %s carries %+v, with error %v", request.RequestURI, subscribe, err)
+		}
+		http.NotFound(w, request)
+	}))
+	t.Cleanup(server.Close)
+	viewerClient := testenv.Must(New(Options{Coordinators: []string{server.URL}, Token: StaticToken("secret")}))(t)
+	for range viewerCount {
+		defer testenv.Must(viewerClient.Watch(t.Context(), "m", WatchOptions{}))(t).Close()
+	}
+	testenv.WaitUntil(t, time.Minute, func() error {
+		if joinCount.Load() != 1 || ticketCount.Load() != viewerCount {
+			return fmt.Errorf("%d joins and %d ticket requests; expected 1 and %d", joinCount.Load(), ticketCount.Load(), viewerCount)
+		}
+		return nil
+	})
 }

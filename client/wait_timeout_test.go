@@ -18,6 +18,7 @@ import (
 func TestWaitingViewerRetriesAfterAResponseTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := testenv.Must(New(Options{Coordinators: []string{"http://relay"}}))(t)
+		c.sharesTickets.Store(true) // every connection is then one of ticketClient
 		c.ticketClient.Transport.(*http.Transport).DialContext = func(context.Context, string, string) (net.Conn, error) {
 			connection, server := net.Pipe()
 			go func() { _, _ = io.Copy(io.Discard, server) }()
@@ -49,6 +50,7 @@ func checkViewerOutlastsHungCall(t *testing.T, hungCallNumber int32) {
 			}
 			return "token", nil
 		}}))(t)
+		c.sharesTickets.Store(true) // every connection is then one of ticketClient
 		c.ticketClient.Transport.(*http.Transport).DialContext = func(context.Context, string, string) (net.Conn, error) {
 			return nil, protocol.Errorf(protocol.CodeForbidden, "polling ends")
 		}

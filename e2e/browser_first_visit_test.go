@@ -29,7 +29,7 @@ import (
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
-// countingProxy records the requests and the bytes, TLS included, that a browser's visits cost.
+// countingProxy records the requests and the bytes, with TLS and without video, that a browser's visits cost.
 type countingProxy struct {
 	net.Listener
 	url       string
@@ -42,17 +42,20 @@ type countingProxy struct {
 
 type countingConnection struct {
 	net.Conn
-	byteCount *atomic.Int64
+	byteCount   *atomic.Int64
+	isWebSocket *atomic.Bool
 }
 
 func (c countingConnection) Write(data []byte) (int, error) {
-	c.byteCount.Add(int64(len(data)))
+	if !c.isWebSocket.Load() {
+		c.byteCount.Add(int64(len(data)))
+	}
 	return c.Conn.Write(data)
 }
 
 func (p *countingProxy) Accept() (net.Conn, error) {
 	connection, err := p.Listener.Accept()
-	return countingConnection{connection, &p.byteCount}, err
+	return countingConnection{connection, &p.byteCount, new(atomic.Bool)}, err
 }
 
 func startCountingProxy(t *testing.T, targetURL string) *countingProxy {
@@ -65,6 +68,9 @@ func startCountingProxy(t *testing.T, targetURL string) *countingProxy {
 		proxy.ServeHTTP(w, request)
 	}))
 	p.Listener, server.Listener = server.Listener, p
+	server.Config.ConnState = func(connection net.Conn, state http.ConnState) {
+		connection.(*tls.Conn).NetConn().(countingConnection).isWebSocket.Store(state == http.StateHijacked)
+	}
 	server.StartTLS()
 	t.Cleanup(server.Close)
 	keyHash := sha256.Sum256(server.Certificate().RawSubjectPublicKeyInfo)
@@ -92,8 +98,8 @@ func TestBrowserFirstVisit(t *testing.T) {
 }
 
 func checkVisitCost(t *testing.T, relay *localcluster.Node, path string) {
-	const maxRequestCount, maxByteCount = 6, 60_000
-	const socketCount = 2 // the subscription and its standby, which bypass the proxy
+	const maxRequestCount, maxByteCount = 5, 60_000
+	const socketCount = 1 // the standby, which bypasses the proxy
 	proxy := startCountingProxy(t, relay.PublicURL)
 	// Chromium caches nothing from a server whose certificate error it has ignored, unless it trusts the key.
 	tab := startBrowser(t, chromedp.Flag("ignore-certificate-errors-spki-list", proxy.keyHash))
@@ -114,7 +120,7 @@ func checkVisitCost(t *testing.T, relay *localcluster.Node, path string) {
 }
 
 func checkVisitRoundTrips(t *testing.T, relay *localcluster.Node, path string) {
-	const minRoundTripCount, maxRoundTripCount = 8, 10 // fewer would mean that a connection bypassed the link
+	const minRoundTripCount, maxRoundTripCount = 6, 8 // fewer would mean that a connection bypassed the link
 	// The default is long, so that the speed of the machine hardly changes the count.
 	roundTrip := testenv.Must(time.ParseDuration(cmp.Or(os.Getenv("VISIT_ROUND_TRIP"), "500ms")))(t)
 	linktest.ShapePorts(t, kernellink.Config{Profile: link.NewConstant(20_000, roundTrip, roundTrip)}, relay.Public.Port)
@@ -129,7 +135,7 @@ func checkVisitRoundTrips(t *testing.T, relay *localcluster.Node, path string) {
 
 	// Each step counts its whole round trips, which leaves out the CPU time of a busy machine.
 	roundTripCount, previousTime := 0, 0.0
-	for _, step := range []string{"document", "script", "ticket", "socket", "subscription"} {
+	for _, step := range []string{"document", "script", "dial", "socket", "subscription"} {
 		roundTripCount += int((times[step] - previousTime) / roundTripMillis)
 		previousTime = times[step]
 	}

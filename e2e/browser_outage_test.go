@@ -60,7 +60,7 @@ func startOutageProxy(t *testing.T, c *testcluster.Cluster) (p *outageProxy, coo
 		response.Header.Del("Content-Length")
 		return err
 	}
-	server := httptest.NewServer(coordinator)
+	server := httptest.NewServer(refuseJoins(coordinator))
 	t.Cleanup(server.Close)
 	return p, server.URL
 }

@@ -34,7 +34,7 @@ func startRefusingProxy(t *testing.T, coordinatorURL string, names ...string) st
 				return
 			}
 		}
-		proxy.ServeHTTP(w, request)
+		refuseJoins(proxy).ServeHTTP(w, request)
 	}))
 	server.Config.SetKeepAlivesEnabled(false) // Chromium itself retries a request on a reused connection
 	server.Start()

@@ -39,7 +39,8 @@ type probe func(context.Context, *client.Client) (observation, error)
 func (f *delayFixture) listProbes(caster *client.Client) map[string]probe {
 	probes := map[string]probe{
 		"match": probeMatch, "lists": probeLists, "ticket": probeTicket, "replay ticket": probeReplayTicket,
-		"live stream": probeLiveStream, "heartbeat": f.probeHeartbeat, "replay": probeReplay, "index.json": probeIndex,
+		"live stream": probeLiveStream, "heartbeat": f.probeHeartbeat, "join": f.probeJoin,
+		"replay": probeReplay, "index.json": probeIndex,
 		"media.m3u8": probePlaylist, "index.m3u8": probeVariants,
 		"guessed segment": func(ctx context.Context, c *client.Client) (observation, error) {
 			return probeSegments(ctx, c, caster)
@@ -143,11 +144,30 @@ func (f *delayFixture) probeHeartbeat(ctx context.Context, c *client.Client) (se
 	if err != nil {
 		return seen, err
 	}
+	conn.Send(&protocol.Subscribe{Match: "final", Route: ticket.Route, Token: f.tokens[c], Undelayed: true})
+	return readNewestFrame(ctx, conn)
+}
+
+// probeJoin is probeHeartbeat with the Subscribe in the handshake. It asks the ticket's first relay, which serves it.
+func (f *delayFixture) probeJoin(ctx context.Context, c *client.Client) (seen observation, err error) {
+	ticket, err := c.GetTicket(ctx, "final")
+	if err != nil {
+		return observeEnd(seen, err)
+	}
+	subscribe := protocol.Subscribe{Token: f.tokens[c], Undelayed: true}
+	conn, _, err := dialJoin(ctx, f.Cluster, f.FindNode(ticket.Relays[0].Node).PublicURL, subscribe)
+	if err != nil {
+		return observeEnd(seen, err)
+	}
+	return readNewestFrame(ctx, conn)
+}
+
+// readNewestFrame closes conn after liveProbeDuration.
+func readNewestFrame(ctx context.Context, conn *wsconn.Conn) (seen observation, err error) {
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(ctx, liveProbeDuration)
 	defer cancel()
 	defer context.AfterFunc(ctx, conn.Close)()
-	conn.Send(&protocol.Subscribe{Match: "final", Route: ticket.Route, Token: f.tokens[c], Undelayed: true})
 	conn.Send(&protocol.Ping{})
 	for {
 		switch message, err := conn.Receive(); message := message.(type) {

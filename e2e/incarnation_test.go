@@ -76,13 +76,13 @@ func TestViewerWithoutAFrameFollowsItsIDFromAnEarlierMatch(t *testing.T) {
 	for _, ticket := range []protocol.Ticket{endedTicket, staleTicket} {
 		c.StartMatch(t, ticket.Match, "--bitrate-kbps=300")
 		var hasAnswered atomic.Bool
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		server := httptest.NewServer(refuseJoins(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 			if hasAnswered.Swap(true) {
 				coordinator.ServeHTTP(w, request)
 			} else {
 				httpapi.WriteJSON(w, http.StatusOK, ticket)
 			}
-		}))
+		})))
 		t.Cleanup(server.Close)
 		viewerClient := testenv.Must(client.New(client.Options{Coordinators: []string{server.URL}}))(t)
 		options := client.WatchOptions{Wait: !ticket.Stale}

@@ -147,7 +147,8 @@ type Assembler struct {
 }
 
 // Add consumes chunk, and returns its frame if the chunk completes it. The
-// payload aliases chunk.Data or a buffer that the next call reuses.
+// payload aliases chunk.Data or a buffer that the next call reuses. The capture time is
+// that of the last chunk, because a subscriber's translation of it improves with each Pong.
 func (a *Assembler) Add(chunk *Chunk) (frame Frame, complete bool, err error) {
 	if !chunk.Kind.IsVideo() {
 		return Frame{FrameHeader: chunk.FrameHeader, Payload: chunk.Data}, true, nil
@@ -157,7 +158,7 @@ func (a *Assembler) Add(chunk *Chunk) (frame Frame, complete bool, err error) {
 		if chunk.IsLast() {
 			return Frame{FrameHeader: a.header, Payload: chunk.Data}, true, nil
 		}
-	} else if chunk.FrameHeader != a.header || chunk.FrameSize != a.frameSize || int(chunk.Offset) != len(a.payload) {
+	} else if a.header.CaptureTime = chunk.CaptureTime; chunk.FrameHeader != a.header || chunk.FrameSize != a.frameSize || int(chunk.Offset) != len(a.payload) {
 		return Frame{}, false, Errorf(CodeBadFrame,
 			"chunk of frame %d at offset %d does not continue frame %d at offset %d",
 			chunk.Sequence, chunk.Offset, a.header.Sequence, len(a.payload))

@@ -8,8 +8,10 @@ type Subscribe struct {
 	// Token is the viewer's watch token. Relays authenticate with mutual TLS.
 	Token string `json:"token,omitempty"`
 	// Route is Ticket.Route.
-	Route  string `json:"route"`
-	Cursor Cursor `json:"cursor,omitzero"`
+	Route string `json:"route"`
+	// Ticket, in place of Route, asks for a JoinAnswer.
+	Ticket *TicketOptions `json:"ticket,omitempty"`
+	Cursor Cursor         `json:"cursor,omitzero"`
 	// Tracks lists the tracks that the subscriber takes. Video is delivered even if it is
 	// absent, and unknown names are ignored.
 	Tracks []Track `json:"tracks,omitempty"`

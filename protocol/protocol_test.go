@@ -38,6 +38,7 @@ func listSampleMessages() []Message {
 		&Pause{},
 		&WarmUp{ByteCount: 9},
 		&PeerAvailable{},
+		&JoinAnswer{Ticket: Ticket{Match: "final", Relays: []Endpoint{{Node: "relay-0"}}}, IsServing: true},
 		&Resume{Cursor: Cursor{FrameID: id}},
 		&Report{Audience: []Audience{{Relay: "relay-1", ViewerCount: 4}}, Idle: true},
 		&End{Last: id},

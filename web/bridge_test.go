@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -130,7 +131,7 @@ func (p *pair) describeOutput(id transport.ConnectionID, data []byte) string {
 	return fmt.Sprintf("%s %s %s", node, reflect.TypeOf(message).Elem().Name(), testenv.Must(json.Marshal(message))(p.T))
 }
 
-func (p *pair) startViewer(relays []protocol.Endpoint) {
+func (p *pair) startViewer() {
 	p.viewer = subscription.New(subscription.Config{
 		Timing: subscription.ViewerTiming, Audio: p.hasAudio, Events: p.hasEvents, AcceptsReordering: p.hasAudio, Waits: p.waits, Seed: p.seed,
 	}, p, p)
@@ -139,7 +140,6 @@ func (p *pair) startViewer(relays []protocol.Endpoint) {
 	p.callJavaScript("startViewer", 0, map[string]bool{
 		"audio": p.hasAudio, "events": p.hasEvents, "acceptsReordering": p.hasAudio, "waits": p.waits,
 	})
-	p.setTicket(protocol.Ticket{Relays: relays, Incarnation: "first"})
 }
 
 func (p *pair) setTicket(ticket protocol.Ticket) {
@@ -234,6 +234,13 @@ func (p *pair) Deadline() time.Duration { return p.session.Deadline() }
 func (p *pair) Dial(endpoint protocol.Endpoint) transport.ConnectionID {
 	p.recordEffect("dial", endpoint.Node)
 	return p.Network.Dial(endpoint)
+}
+
+// DialSubscribed names the server of a join "server".
+func (p *pair) DialSubscribed(endpoint protocol.Endpoint, subscribe *protocol.Subscribe) transport.ConnectionID {
+	id := p.Dial(protocol.Endpoint{Node: cmp.Or(endpoint.Node, "server")})
+	p.Send(id, protocol.Append(nil, subscribe))
+	return id
 }
 
 func (p *pair) Send(id transport.ConnectionID, message []byte) {

@@ -77,7 +77,11 @@ func (p *pair) runCommand(command string, arguments []string) {
 	case "use-waiting":
 		p.waits = true
 	case "watch": // NODE...
-		p.startViewer(listEndpoints(arguments...))
+		p.startViewer()
+		p.setTicket(protocol.Ticket{Relays: listEndpoints(arguments...), Incarnation: "first"})
+	case "watch-without-ticket":
+		p.startViewer()
+		p.callBoth("join", 0, "eu", func() { p.viewer.Join(p.Now, p, "http://server", "final", "eu") })
 	case "watch-with-standby": // ROUND_TRIP
 		p.startWithStandby(arguments[0])
 	case "publish": // NODE...
@@ -126,6 +130,11 @@ func (p *pair) runCommand(command string, arguments []string) {
 		connection.Send(chunk)
 	case "ticket", "full-ticket": // NODE...
 		p.setTicket(protocol.Ticket{Relays: listEndpoints(arguments...), Full: command == "full-ticket"})
+	case "open": // NODE
+		p.FindOpen(arguments[0]).Open()
+	case "answer-join": // serving, elsewhere or full, and then NODE...
+		ticket := protocol.Ticket{Match: "final", Route: "route", Relays: listEndpoints(arguments[1:]...), Full: arguments[0] == "full"}
+		p.FindOpen("server").Send(&protocol.JoinAnswer{Ticket: ticket, IsServing: arguments[0] == "serving"})
 	case "ticket-error": // CODE
 		err := &protocol.Error{Code: protocol.ErrorCode(arguments[0])}
 		p.callBoth("setTicketError", 0, err.Code, func() { p.viewer.SetTicketError(p.Now, err) })
@@ -153,7 +162,7 @@ func (p *pair) runCommand(command string, arguments []string) {
 	case "receive": // NODE TYPE JSON
 		message := map[string]protocol.Message{
 			"Bitrate": &protocol.Bitrate{}, "Delivery": &protocol.Delivery{}, "StreamConfig": &protocol.StreamConfig{},
-			"End": &protocol.End{}, "Error": &protocol.Error{},
+			"Accept": &protocol.Accept{}, "End": &protocol.End{}, "Error": &protocol.Error{},
 			"KeyframeRequest": &protocol.KeyframeRequest{}, "OriginStatus": &protocol.OriginStatus{}, "Saved": &protocol.Saved{},
 		}[arguments[1]]
 		testenv.RequireNoError(p.T, json.Unmarshal([]byte(arguments[2]), message))

@@ -66,6 +66,7 @@ func (s *server) newPublicHandler() http.Handler {
 		ticket, err := s.issueTicket(request.Context(), ticketRequest)
 		return addStaleHeader(ticket, ticket.Stale), err
 	})
+	mux.Handle("GET "+protocol.SubscribePath, s.publicServer.Deprioritize(http.HandlerFunc(s.handleJoin)))
 	mux.Handle("DELETE /v1/matches/{match}",
 		s.requireScope(httpapi.GuardHandler(http.HandlerFunc(s.handleDeleteMatch), checkClientConnected), auth.ScopeAdmin))
 	handle("POST /v1/matches/{match}/publish", s.handlePublish, auth.ScopePublish)

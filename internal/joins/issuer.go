@@ -59,7 +59,7 @@ func (i *Issuer) IssueTicket(request TicketRequest, match *snapshot.Match) (prot
 	i.mutex.Lock()
 	placement := i.placer.Place(topology.Request{
 		Match: match.Match, Site: request.Site, ViewerCount: match.ViewerCount, OriginSites: match.OriginSites,
-		HasStaleReports: request.HasStaleReports,
+		HasStaleReports: request.HasStaleReports, PreferredRelay: request.PreferredRelay,
 	})
 	relayIDs, members := placement.RelayIDs, i.members
 	i.mutex.Unlock()

@@ -3,6 +3,7 @@
 package joins
 
 import (
+	"cmp"
 	"net/http"
 
 	"tuvalo.example/spectator/internal/auth"
@@ -46,6 +47,16 @@ type TicketRequest struct {
 	Site string
 	// HasStaleReports is true if the issuer's loads are too old to keep the viewer from relays that were full.
 	HasStaleReports bool
+	// PreferredRelay is that of topology.Request.
+	PreferredRelay string
+}
+
+// AuthorizeJoin returns the ticket request in subscribe, which must have protocol.TicketOptions.
+func AuthorizeJoin(security *auth.Security, subscribe *protocol.Subscribe) (TicketRequest, error) {
+	token, err := security.AuthorizeToken(subscribe.Token, subscribe.Match, TicketEndpoint.Scopes...)
+	site := cmp.Or(subscribe.Ticket.Site, token.Site)
+	request := TicketRequest{Match: subscribe.Match, CanWait: subscribe.Ticket.CanWait, Token: token, Site: site}
+	return request, cmp.Or(err, protocol.ValidateSite(site))
 }
 
 // ParseTicketRequest reads a request that was authorized with token.

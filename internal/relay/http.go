@@ -37,7 +37,7 @@ func (r *relay) startHTTP(ctx context.Context, cacheMiB uint32) (stop func()) {
 	replays := &replayTracker{security: r.Security, abortRequest: listener.AbortRequest}
 	mux.Handle(protocol.RecordingPath, replays.trackRequests(service))
 	mux.Handle("/", api)
-	r.getSnapshotRoute, api.OnPeerAvailable = api.GetRoute, r.Engine.AnnouncePeer
+	r.gateway, api.OnPeerAvailable = api, r.Engine.AnnouncePeer
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { api.FollowSnapshots(ctx) })

@@ -63,7 +63,7 @@ func (m *match) offerRoute(assignment cluster.Assignment, route string) (usable 
 
 // maintain applies membership changes and added origins, records metrics, and updates observed.
 func (m *match) maintain(ctx context.Context) {
-	if route := m.relay.getSnapshotRoute(m.id); route != "" && route != m.snapshotRoute {
+	if route := m.relay.gateway.GetRoute(m.id); route != "" && route != m.snapshotRoute {
 		if assignment, err := m.relay.VerifyAssignment(auth.PurposeRoute, route, m.id); err == nil {
 			m.snapshotRoute, m.snapshotAssignment = route, assignment
 		}

@@ -15,6 +15,7 @@ import (
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/revocation"
+	"tuvalo.example/spectator/internal/joins/gateway"
 	"tuvalo.example/spectator/internal/netio/ackfilter"
 	"tuvalo.example/spectator/internal/node"
 	"tuvalo.example/spectator/internal/node/clock"
@@ -44,8 +45,7 @@ type relay struct {
 	starvedCount  prometheus.Gauge
 	parentChanges prometheus.Counter
 	congestions   prometheus.Counter
-	// getSnapshotRoute returns the signed route that the coordinators last published for a match, or "".
-	getSnapshotRoute func(match string) string
+	gateway       *gateway.Gateway
 	// isCongested belongs to maintainMatches.
 	isCongested bool
 }
@@ -74,7 +74,7 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err err
 	defer r.Engine.Close()
 	viewers := fanout.ListenerConfig{
 		Kind: fanout.Viewers, TLS: r.Security.PublicServerTLS(), CheckRequest: r.Security.CheckRequest,
-		Authorize: r.authorizeViewer, Admit: r.admitSubscriber, AckFilter: ackFilter,
+		IssueTicket: r.issueTicket, Authorize: r.authorizeViewer, Admit: r.admitSubscriber, AckFilter: ackFilter,
 	}
 	err = cmp.Or(r.StartRelayListener(r.admitSubscriber), r.Engine.StartListener(r.PublicListener, viewers))
 	if err != nil {
@@ -101,6 +101,12 @@ func (r *relay) attachAckFilter(device string) *ackfilter.Filter {
 	return filter
 }
 
+func (r *relay) issueTicket(subscribe *protocol.Subscribe) (protocol.Ticket, error) {
+	return r.gateway.IssueTicket(subscribe, func(token auth.VerifiedToken) bool {
+		return token.IsUndelayed && r.Engine.CarriesMatch(casterPrefix+subscribe.Match) || r.Engine.CarriesMatch(subscribe.Match)
+	})
+}
+
 func (r *relay) authorizeViewer(subscribe *protocol.Subscribe) (revocation.SubjectHash, error) {
 	token, err := r.Security.AuthorizeToken(subscribe.Token, subscribe.Match, auth.ScopeWatch)
 	if err != nil {
@@ -121,7 +127,7 @@ func (r *relay) admitSubscriber(subscribe *protocol.Subscribe, _ *protocol.Accep
 	}
 	// A viewer keeps the route of its ticket, whose origins may since have been replaced.
 	route := subscribe.Route
-	if published := r.getSnapshotRoute(subscribe.Match); published != "" && published != route {
+	if published := r.gateway.GetRoute(subscribe.Match); published != "" && published != route {
 		newer, err := r.VerifyAssignment(auth.PurposeRoute, published, subscribe.Match)
 		order := cmp.Or(cmp.Compare(newer.Epoch, assignment.Epoch), cmp.Compare(len(newer.Origins), len(assignment.Origins)))
 		if err == nil && newer.Key().SharesStream(assignment.Key()) && order > 0 {

@@ -15,8 +15,9 @@ function recordEffect(...words) {
 }
 
 const transport = {
-  dial({ node }) {
-    recordEffect('dial', node);
+  dial({ node }, subscribe) {
+    recordEffect('dial', node || 'server');
+    if (subscribe) effects.push({ id: connectionCount, data: Buffer.from(encodeMessage(subscribe)).toString('base64') });
     return connectionCount++;
   },
   send: (id, message) => effects.push({ id, data: Buffer.from(encodeMessage(message)).toString('base64') }),
@@ -42,6 +43,7 @@ const methods = {
   startViewer({ value: options }) {
     machine = new Subscription(transport, handler, options);
   },
+  join: ({ value: site }) => machine.join(now, 'http://server', 'final', site),
   setTicket: ({ value: ticket }) => machine.setTicket(now, ticket),
   setTicketError: ({ value: code }) => machine.setTicketError(now, code),
   startPublisher({ value: { Grant: grant, Stream: config } }) {

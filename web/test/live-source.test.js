@@ -6,9 +6,25 @@ import { LiveSource } from '../static/lib/live-source.js';
 import { encodeMessage } from '../static/lib/protocol.js';
 import { installFakeClock } from './fake-clock.js';
 
+/** Replaces WebSocket, and returns every socket but those of joins. It refuses these, as a proxy without WebSockets does. */
+function installSockets() {
+  const sockets = [];
+  globalThis.WebSocket = class {
+    constructor(_url, [subprotocol]) {
+      if (subprotocol.endsWith('.join')) throw new Error('refused');
+      sockets.push(this);
+    }
+
+    send() {}
+    close() {}
+  };
+  return sockets;
+}
+
 /** Starts a viewer whose token function returns `tokens` in turn, and hangs for an undefined one. It polls for its match. */
 function startViewer(t, tokens) {
   const viewer = { ...installFakeClock(t), usedTokens: [], refusedToken: '', callCount: 0, error: undefined };
+  installSockets();
   t.mock.method(globalThis, 'fetch', async (_url, { headers }) => {
     const token = headers.get('Authorization').replace('Bearer ', '');
     viewer.usedTokens.push(token);
@@ -47,13 +63,8 @@ test('a refresh that fails after the token has expired is repeated soon', async 
 /** Starts a viewer of one relay, and opens its first socket. `sockets` has every socket that it has dialed. */
 async function connectViewer(t, options = {}) {
   const clock = installFakeClock(t);
-  const sockets = [];
+  const sockets = installSockets();
   t.mock.method(globalThis, 'fetch', async () => Response.json({ match: 'final', relays: [{ node: 'relay-0', url: 'ws://relay' }] }));
-  globalThis.WebSocket = class {
-    constructor() { sockets.push(this); }
-    send() {}
-    close() {}
-  };
   const source = new LiveSource({ coordinators: ['http://coordinator'], match: 'final', ...options }, { fetchToken: async () => '' });
   await clock.waitUntil(() => sockets.length > 0);
   sockets[0].onopen();

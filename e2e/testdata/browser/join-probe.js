@@ -14,7 +14,7 @@ function probeWorker() {
   globalThis.WebSocket = class extends WebSocket {
     constructor(...parameters) {
       super(...parameters);
-      recordStep('ticket');
+      recordStep('dial');
       this.addEventListener('open', () => recordStep('socket'));
       this.addEventListener('message', () => recordStep('subscription'), { once: true });
     }

@@ -1,8 +1,10 @@
 package topology
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -81,9 +83,13 @@ func (p *sitePlacer) isFull() bool { return p.pendingViewerCount >= 2*p.spareVie
 
 // placeViewer returns the IDs of up to CandidateCount relays for one new viewer of match, which has viewerCount
 // viewers, and whether the second could take the viewer if the first failed. Some relay must be usable.
-func (p *sitePlacer) placeViewer(match string, viewerCount int) (ids []string, hasStandbyRoom bool) {
+func (p *sitePlacer) placeViewer(match string, viewerCount int, preferredID string) (ids []string, hasStandbyRoom bool) {
 	unreportedCount := p.countClaimedViewers(match)
-	first := p.chooseRankedRelay(match, viewerCount)
+	// The other placers keep their own viewers too, so such a ticket adds only itself to its relay.
+	first, relayWeight := p.findRelayWithRoom(preferredID), 1.0
+	if first < 0 {
+		first, relayWeight = p.chooseRankedRelay(match, viewerCount), p.getTicketWeight()
+	}
 	if first < 0 {
 		first = p.chooseAnyRelay()
 	}
@@ -94,11 +100,20 @@ func (p *sitePlacer) placeViewer(match string, viewerCount int) (ids []string, h
 	}
 	if !p.isFull() {
 		relay := &p.relays[first]
-		p.pendingViewers[first] += p.getTicketWeight()
+		p.pendingViewers[first] += relayWeight
 		p.pendingCoreCount += p.getTicketWeight() * relay.viewerCost * relay.coreCount
 		p.pendingViewerCount += p.placerCount
 	}
 	return ids, len(backups) > 0 && p.standbyCounts[first][backups[0]] <= p.relays[backups[0]].countViewersBelow(1)
+}
+
+// findRelayWithRoom returns the index of the relay with id, or -1 if it is not in the site or has no room.
+func (p *sitePlacer) findRelayWithRoom(id string) int {
+	index, isFound := slices.BinarySearchFunc(p.relays, id, func(relay relayState, id string) int { return cmp.Compare(relay.id, id) })
+	if !isFound || p.getRoom(index, 0) < 1 {
+		return -1
+	}
+	return index
 }
 
 func (p *sitePlacer) getTicketWeight() float64 { return min(p.placerCount, maxTicketWeight) }

@@ -173,3 +173,42 @@ func TestStandbyIsOnAnotherMachine(t *testing.T) {
 		}
 	}
 }
+
+func TestPreferredRelayComesFirstOnlyWhileItHasRoom(t *testing.T) {
+	const relayCount = 4
+	last := relayCount - 1
+	for name, test := range map[string]struct {
+		changeReport func(*RelayReport)
+		isFirst      bool
+	}{
+		"mean load": {func(*RelayReport) {}, true},
+		"busy":      {func(report *RelayReport) { report.Load.ViewerCount, report.Load.Utilization = 3200, 0.8 }, false},
+		"suspect":   {func(report *RelayReport) { report.Suspect = true }, false},
+		"unusable":  {func(report *RelayReport) { report.Usable = false }, false},
+	} {
+		reports := buildReports(relayCount)
+		preferredID := placeViewer(buildPlacer(reports), "final", 0)[last]
+		for index := range reports {
+			if reports[index].Load.ViewerCount, reports[index].Load.Utilization = 2000, 0.5; reports[index].ID == preferredID {
+				test.changeReport(&reports[index])
+			}
+		}
+		ids := buildPlacer(reports).Place(Request{Match: "final", PreferredRelay: preferredID}).RelayIDs
+		if ids[0] == preferredID != test.isFirst || slices.Contains(ids[1:], ids[0]) {
+			t.Errorf("%s: the candidates are %v; expected %s first: %v", name, ids, preferredID, test.isFirst)
+		}
+	}
+}
+
+func TestCrowdAtOneRelaySpreadsBeforeAnyReport(t *testing.T) {
+	const viewerCount = 1000
+	placer, request, keptCount := buildPlacer(buildReports(4)), Request{Match: "final", PreferredRelay: formatRelayID(0)}, 0
+	for range viewerCount {
+		if placer.Place(request).RelayIDs[0] == request.PreferredRelay {
+			keptCount++
+		}
+	}
+	if keptCount > viewerCount/3 {
+		t.Errorf("one of 4 relays kept %d of %d viewers; expected at most a third", keptCount, viewerCount)
+	}
+}

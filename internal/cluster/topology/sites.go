@@ -90,6 +90,8 @@ type Request struct {
 	OriginSites [cluster.OriginCount]string
 	// HasStaleReports is true if the reports are too old to show that a site is full.
 	HasStaleReports bool
+	// PreferredRelay, if not empty, already has the viewer's connection and the match. It comes first if it has room.
+	PreferredRelay string
 }
 
 // Placement answers a Request.
@@ -108,7 +110,7 @@ func (p *Placer) Place(request Request) Placement {
 		return Placement{IsFull: true}
 	}
 	isFull := site.isFull() && !request.HasStaleReports
-	ids, hasStandbyRoom := site.placeViewer(request.Match, request.ViewerCount)
+	ids, hasStandbyRoom := site.placeViewer(request.Match, request.ViewerCount, request.PreferredRelay)
 	other, index := p.chooseFailoverSite(request, site), otherSiteIndex
 	if other == nil {
 		other = p.drawSite(func(other *sitePlacer) bool { return other != site })

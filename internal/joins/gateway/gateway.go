@@ -130,16 +130,23 @@ func (g *Gateway) handleEndpoint(endpoint joins.Endpoint, handler snapshotHandle
 }
 
 func (g *Gateway) issueTicket(latest *receivedSnapshot, request *http.Request, token auth.VerifiedToken) (any, bool) {
-	match, isKnown := latest.Matches[request.PathValue("match")]
 	ticketRequest, err := joins.ParseTicketRequest(request, token)
-	if !isKnown || err != nil {
+	if err != nil {
 		return nil, false
+	}
+	return g.issueFromSnapshot(latest, ticketRequest)
+}
+
+func (g *Gateway) issueFromSnapshot(latest *receivedSnapshot, ticketRequest joins.TicketRequest) (protocol.Ticket, bool) {
+	match, isKnown := latest.Matches[ticketRequest.Match]
+	if !isKnown {
+		return protocol.Ticket{}, false
 	}
 	ticketRequest.Site = cmp.Or(ticketRequest.Site, g.runtime.Self.Site)
 	ticketRequest.HasStaleReports = clock.Now()-latest.receivedAt >= membership.LivenessTimeout
 	ticket, err := g.issuer.IssueTicket(ticketRequest, &match)
 	if err != nil {
-		return nil, false
+		return protocol.Ticket{}, false
 	}
 	// Ticket requests are spread over all relays, so this one's backlog stands for theirs, before any report shows it.
 	ticket.Full = ticket.Full || g.hasJoinBacklog()

@@ -72,6 +72,16 @@ func NewRandomServerList(urls []string) *ServerList {
 	return list
 }
 
+// GetPreferredURL returns the URL that the next request tries first.
+func (l *ServerList) GetPreferredURL() string { return l.URLs[l.preferred.Load()] }
+
+// AvoidURL makes the next request start at the server after url, if it would start at url.
+func (l *ServerList) AvoidURL(url string) {
+	if index := l.preferred.Load(); l.URLs[index] == url {
+		l.preferred.CompareAndSwap(index, (index+1)%int64(len(l.URLs)))
+	}
+}
+
 type attemptResult struct {
 	index    int
 	response *http.Response

@@ -27,7 +27,12 @@ const (
 
 // Dial opens a connection to a ws or wss URL.
 func Dial(ctx context.Context, url string, tlsConfig *tls.Config) (*Conn, error) {
-	dialer := ws.Dialer{Protocols: []string{protocol.Subprotocol}, TLSConfig: tlsConfig, NetDial: new(rawsocket.Dialer).DialContext}
+	return DialSubprotocols(ctx, url, tlsConfig, []string{protocol.Subprotocol})
+}
+
+// DialSubprotocols is Dial with another offer than protocol.Subprotocol.
+func DialSubprotocols(ctx context.Context, url string, tlsConfig *tls.Config, subprotocols []string) (*Conn, error) {
+	dialer := ws.Dialer{Protocols: subprotocols, TLSConfig: tlsConfig, NetDial: new(rawsocket.Dialer).DialContext}
 	stream, buffered, _, err := dialer.Dial(ctx, url)
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", url, err)

@@ -54,7 +54,7 @@ type connection struct {
 	// frameDeadline is transport.Never, except from a Deadline message until the chunk that follows it.
 	frameDeadline time.Duration
 
-	captureTime                              time.Duration // of the video frame in progress, so that all its chunks agree
+	captureTime                              time.Duration // of the latest video chunk
 	receivedBytes, consumedBytes, ackedBytes uint64
 	consumedAt, ackedAt, ackInterval         time.Duration
 }
@@ -125,9 +125,8 @@ func (s *Session) receiveChunk(now time.Duration, c *connection, message []byte)
 	if *chunk, err = protocol.ParseChunk(message); err != nil {
 		return err
 	}
-	if c.frameDeadline = transport.Never; chunk.Offset > 0 {
-		chunk.CaptureTime = c.captureTime
-	} else if chunk.CaptureTime = c.clock.ToLocal(now, chunk.CaptureTime); chunk.Kind.IsVideo() {
+	c.frameDeadline = transport.Never
+	if chunk.CaptureTime = c.clock.ToLocal(now, chunk.CaptureTime); chunk.Kind.IsVideo() {
 		c.captureTime = chunk.CaptureTime
 	}
 	if c.receivedBytes += uint64(len(message)); !s.config.DefersAcks {
@@ -157,6 +156,11 @@ func (s *Session) receiveControl(now time.Duration, c *connection, data []byte) 
 	message, err := protocol.Parse(data)
 	if err != nil {
 		return err
+	}
+	if answer, isAnswer := message.(*protocol.JoinAnswer); isAnswer {
+		return s.receiveJoinAnswer(now, c, answer)
+	} else if c.awaitsTicket {
+		return protocol.Errorf(protocol.CodeUnavailable, "the first message is no JoinAnswer")
 	}
 	switch message := message.(type) {
 	case *protocol.Accept:

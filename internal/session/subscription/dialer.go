@@ -284,7 +284,11 @@ func (s *Session) dialBestCandidate(now time.Duration) {
 }
 
 func (s *Session) dial(now time.Duration, endpoint protocol.Endpoint) *connection {
-	spare := &connection{id: s.transport.Dial(endpoint), endpoint: endpoint, dialedAt: now, level: protocol.LevelFull}
+	return s.addSpare(now, s.transport.Dial(endpoint), endpoint)
+}
+
+func (s *Session) addSpare(now time.Duration, id transport.ConnectionID, endpoint protocol.Endpoint) *connection {
+	spare := &connection{id: id, endpoint: endpoint, dialedAt: now, level: protocol.LevelFull}
 	spare.answerDeadline, spare.frameDeadline = now+s.config.Timing.AnswerTimeout, transport.Never
 	s.spares = append(s.spares, spare)
 	return spare

@@ -52,6 +52,8 @@ type spareState struct {
 	// isVoluntary marks a spare that replaces even a connection without a fault.
 	isVoluntary bool
 	needsWarmUp bool
+	// isSubscribed is true if the handshake carries the Subscribe, and awaitsTicket until its JoinAnswer if it asks for one.
+	isSubscribed, awaitsTicket bool
 	// answerDeadline is transport.Never unless the session waits for the server.
 	answerDeadline time.Duration
 	config         *protocol.StreamConfig
@@ -206,8 +208,11 @@ func (s *Session) makeCurrent(now time.Duration, c *connection, answerTimeout ti
 }
 
 func (s *Session) failConnection(now time.Duration, c *connection, err error) {
+	if s.closeConnection(c); c.awaitsTicket {
+		s.tickets.dueAt = min(s.tickets.dueAt, now) // the request over HTTP finds the cause
+		return
+	}
 	s.lastError = fmt.Errorf("%s: %w", c.endpoint.Node, err)
-	s.closeConnection(c)
 	s.recordFailure(now, c.endpoint)
 	s.delayDial(now)
 }

@@ -67,8 +67,10 @@ type Config struct {
 type Session struct {
 	config    Config
 	transport transport.Transport
-	handler   Handler
-	random    *rand.Rand
+	// joiner is nil before Join.
+	joiner  transport.Joiner
+	handler Handler
+	random  *rand.Rand
 
 	match, route, token string
 	identity
@@ -108,10 +110,14 @@ func (s *Session) SetFeedLimit(limit int) { s.feedLimit = limit }
 // SetTicket replaces the candidates. Open connections stay. A ticket for another
 // incarnation of the match ends the session, unless it may still change its match.
 func (s *Session) SetTicket(now time.Duration, ticket protocol.Ticket) {
-	s.identifyTicket(now, &ticket)
-	s.match, s.route = ticket.Match, ticket.Route
-	s.setCandidates(now, &ticket)
+	s.applyTicket(now, &ticket)
 	s.Tick(now)
+}
+
+func (s *Session) applyTicket(now time.Duration, ticket *protocol.Ticket) {
+	s.identifyTicket(now, ticket)
+	s.match, s.route = ticket.Match, ticket.Route
+	s.setCandidates(now, ticket)
 }
 
 // SetTicketError reports a ticket request that failed with err and may be repeated. A session
@@ -194,14 +200,11 @@ func (s *Session) HandleOpen(now time.Duration, id transport.ConnectionID) {
 	if c == nil {
 		return
 	}
-	subscribe := protocol.Subscribe{
-		Match: s.match, Token: s.token, Route: s.route, BaseLayerOnly: s.config.BaseLayerOnly,
-		AcceptsReordering: s.config.AcceptsReordering, FeedLimit: s.feedLimit, Undelayed: s.config.Undelayed,
-		Tracks: protocol.ListTracks(s.config.Audio, s.config.Events), ClientTime: protocol.ToMicroseconds(now),
+	if c.isSubscribed {
+		s.openSubscribed(now, c)
+		return
 	}
-	if !s.config.ExcludesT2 {
-		subscribe.LayerCount = protocol.MaxLayerCount
-	}
+	subscribe := s.newSubscribe(now)
 	switch {
 	case s.current == nil:
 		// A slow handshake is the first evidence of a slow link or a busy server.
@@ -213,6 +216,18 @@ func (s *Session) HandleOpen(now time.Duration, id transport.ConnectionID) {
 		subscribe.Paused, c.isStandby = true, false
 	}
 	s.sendOn(c, &subscribe)
+}
+
+func (s *Session) newSubscribe(now time.Duration) protocol.Subscribe {
+	subscribe := protocol.Subscribe{
+		Match: s.match, Token: s.token, Route: s.route, BaseLayerOnly: s.config.BaseLayerOnly,
+		AcceptsReordering: s.config.AcceptsReordering, FeedLimit: s.feedLimit, Undelayed: s.config.Undelayed,
+		Tracks: protocol.ListTracks(s.config.Audio, s.config.Events), ClientTime: protocol.ToMicroseconds(now),
+	}
+	if !s.config.ExcludesT2 {
+		subscribe.LayerCount = protocol.MaxLayerCount
+	}
+	return subscribe
 }
 
 // HandleClose implements transport.Machine.

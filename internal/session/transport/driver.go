@@ -81,12 +81,21 @@ func (d *Driver) Stop() {
 
 // Dial implements Transport.
 func (d *Driver) Dial(endpoint protocol.Endpoint) ConnectionID {
+	return d.startConnection(endpoint, []string{protocol.Subprotocol})
+}
+
+// DialSubscribed implements Joiner.
+func (d *Driver) DialSubscribed(endpoint protocol.Endpoint, subscribe *protocol.Subscribe) ConnectionID {
+	return d.startConnection(endpoint, protocol.ListJoinSubprotocols(subscribe))
+}
+
+func (d *Driver) startConnection(endpoint protocol.Endpoint, subprotocols []string) ConnectionID {
 	ctx, cancel := context.WithCancel(context.Background())
 	d.lastID++
 	id := d.lastID
 	d.connections[id] = &connection{cancelDial: cancel}
 	go func() {
-		err := d.runConnection(ctx, id, endpoint.URL)
+		err := d.runConnection(ctx, id, endpoint.URL, subprotocols)
 		d.Do(func(now time.Duration) {
 			d.Close(id)
 			d.machine.HandleClose(now, id, err)
@@ -117,8 +126,8 @@ func (d *Driver) Close(id ConnectionID) {
 	}
 }
 
-func (d *Driver) runConnection(ctx context.Context, id ConnectionID, url string) error {
-	socket, err := wsconn.Dial(ctx, url, d.tlsConfig)
+func (d *Driver) runConnection(ctx context.Context, id ConnectionID, url string, subprotocols []string) error {
+	socket, err := wsconn.DialSubprotocols(ctx, url, d.tlsConfig, subprotocols)
 	if err != nil {
 		return err
 	}

@@ -28,6 +28,12 @@ type Transport interface {
 	Close(id ConnectionID)
 }
 
+// Joiner is a Transport that can send a viewer's first message in the WebSocket handshake.
+type Joiner interface {
+	// DialSubscribed is Transport.Dial with protocol.JoinSubprotocol. It does not retain subscribe.
+	DialSubscribed(endpoint protocol.Endpoint, subscribe *protocol.Subscribe) ConnectionID
+}
+
 // Machine is a deterministic state machine. Calls must not overlap, and now must
 // not be negative or decrease.
 type Machine interface {

@@ -56,7 +56,7 @@ func countWrites(tracks []protocol.Track, videoInterval time.Duration, prepare f
 	receive := engine.Accept(&socket, &ListenerConfig{
 		Kind: Viewers, Authorize: checkTestToken,
 		Admit: func(*protocol.Subscribe, *protocol.Accept) (*Stream, error) { return stream, nil },
-	}, now, encodeClientMessage(&protocol.Subscribe{Match: testMatch, Tracks: tracks}))
+	}, now, nil, encodeClientMessage(&protocol.Subscribe{Match: testMatch, Tracks: tracks}))
 	id := protocol.FrameID{Epoch: 1}
 	appendFrame := func(kind protocol.FrameKind, size int) {
 		id.Sequence++

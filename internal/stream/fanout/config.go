@@ -85,6 +85,8 @@ type ListenerConfig struct {
 	// Authorize, if not nil, checks a subscriber's credentials before Admit, and enables
 	// standby connections. Without it a standby is an ordinary paused subscriber.
 	Authorize func(*protocol.Subscribe) (revocation.SubjectHash, error)
+	// IssueTicket is that of listener.Config. Authorize and Admit follow if the ticket names this node first.
+	IssueTicket func(*protocol.Subscribe) (protocol.Ticket, error)
 	// Admit returns a subscriber's stream. It may set Accept.Encoder. For a standby it
 	// runs in an event loop, at Resume and without the token, and must not wait for I/O.
 	// The errors of both functions are sent to the client through protocol.AsError.

@@ -24,7 +24,7 @@ func (e *Engine) convertListenerConfig(config *ListenerConfig) listener.Config {
 	limits := &limitsByKind[config.Kind]
 	return listener.Config{
 		IsPublic: config.Kind == Viewers, TLS: config.TLS, CheckRequest: config.CheckRequest,
-		MaxMessageSize: limits.maxMessageSize,
+		MaxMessageSize: limits.maxMessageSize, IssueTicket: config.IssueTicket,
 		Socket: socket.Options{
 			MaxUnsentBytes: limits.maxUnsentBytes, CongestionControl: e.config.CongestionControl,
 			AdaptsCongestionControl: e.adaptsCongestionControl(config.Kind), AckFilter: config.AckFilter,
@@ -60,7 +60,16 @@ func (s *session) join(config *ListenerConfig, request *listener.Request, accept
 				&standby{subscribe: request.Subscribe, listener: config, handshakeRoundTrip: request.RoundTrip})
 		}
 	}
-	return s.subscribe(e.readClock(), config, request.Subscribe, accept, request.RoundTrip)
+	if err = s.subscribe(e.readClock(), config, request.Subscribe, accept, request.RoundTrip); err == nil && request.IsEarly {
+		s.subscriber.AwaitPing()
+	}
+	return err
+}
+
+// CarriesMatch reports whether the stream of that name is open and has a healthy source.
+func (e *Engine) CarriesMatch(name string) bool {
+	stream := e.findStream(name)
+	return stream != nil && stream.status.Load().state == protocol.StateHealthy
 }
 
 // Start implements listener.Session.

@@ -119,6 +119,7 @@ func (s *session) handleMessage(now time.Duration, data []byte) error {
 	switch message := message.(type) {
 	case *protocol.Ping:
 		s.answerPing(message)
+		s.subscriber.HandlePing(now)
 	case *protocol.Pause:
 		if s.phase == phasePlaying {
 			s.enterPhase(now, phasePaused)

@@ -11,6 +11,7 @@ import (
 	"tuvalo.example/spectator/internal/stream/overload"
 	"tuvalo.example/spectator/internal/stream/scheduler"
 	"tuvalo.example/spectator/internal/stream/socket"
+	"tuvalo.example/spectator/protocol"
 )
 
 // VirtualSocket is a model of a TCP connection that accepts every write.
@@ -39,13 +40,14 @@ func NewVirtual(nodeID string, readClock func() time.Duration) *VirtualEngine {
 }
 
 // Accept continues a handshake whose WebSocket upgrade was answered at upgradeTime. wire is the client's first
-// WebSocket frame. receive takes its later frames, or nil for the end of its input. It ignores them after a refusal.
+// WebSocket frame, unless the upgrade carried subscribe. receive takes its later frames, or nil for the end of its
+// input. It ignores them after a refusal.
 func (e *VirtualEngine) Accept(
-	model VirtualSocket, config *ListenerConfig, upgradeTime time.Duration, wire []byte,
+	model VirtualSocket, config *ListenerConfig, upgradeTime time.Duration, subscribe *protocol.Subscribe, wire []byte,
 ) (receive func(wire []byte)) {
 	connection := &virtualConnection{socket: model}
 	connection.input.Write(wire)
-	accepted, err := e.Listeners.AcceptUpgraded(socket.NewModel(connection, connection), new(e.convertListenerConfig(config)), upgradeTime)
+	accepted, err := e.Listeners.AcceptUpgraded(socket.NewModel(connection, connection), new(e.convertListenerConfig(config)), upgradeTime, subscribe)
 	if err != nil {
 		return func([]byte) {}
 	}

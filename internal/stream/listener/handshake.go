@@ -2,11 +2,14 @@ package listener
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
 	"net"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -38,6 +41,10 @@ type handshake struct {
 	session Session
 	// upgradeTime precedes the write of the WebSocket handshake's response.
 	upgradeTime time.Duration
+	// subscribe is nil unless the WebSocket handshake has carried it.
+	subscribe *protocol.Subscribe
+	// output holds the messages that answer Subscribe.
+	output []byte
 	// LimitedReader and Writer carry plaintext.
 	io.LimitedReader
 	io.Writer
@@ -78,7 +85,7 @@ func (s *Server) countHandshake(err error) {
 	_, refused := errors.AsType[*protocol.Error](err)
 	_, rejected := errors.AsType[*ws.ConnectionRejectedError](err)
 	switch {
-	case err == nil:
+	case err == nil || errors.Is(err, errSentElsewhere):
 		s.acceptedCount.Add(1)
 	case refused || rejected || errors.Is(err, admission.ErrReset):
 		s.refusedCount.Add(1)
@@ -87,10 +94,10 @@ func (s *Server) countHandshake(err error) {
 	}
 }
 
-// AcceptUpgraded continues the handshake of a model's connection, whose WebSocket upgrade was answered at upgradeTime
-// and whose first message has arrived. It sends Accept or the refusal, and does not start the session.
-func (s *Server) AcceptUpgraded(model *socket.Socket, config *Config, upgradeTime time.Duration) (Session, error) {
-	h := &handshake{server: s, config: config, socket: model, upgradeTime: upgradeTime, Writer: model.Plaintext}
+// AcceptUpgraded continues the handshake of a model's connection, whose WebSocket upgrade was answered at upgradeTime.
+// Its first message has arrived, or is subscribe. It sends Accept or the refusal, and does not start the session.
+func (s *Server) AcceptUpgraded(model *socket.Socket, config *Config, upgradeTime time.Duration, subscribe *protocol.Subscribe) (Session, error) {
+	h := &handshake{server: s, config: config, socket: model, upgradeTime: upgradeTime, subscribe: subscribe, Writer: model.Plaintext}
 	h.R, h.N = model.Plaintext, MaxHandshakeBytes
 	err := h.answerSubscribe()
 	return h.session, err
@@ -122,8 +129,8 @@ func (h *handshake) negotiate(connection *net.TCPConn) (err error) {
 }
 
 func (h *handshake) upgradeToWebSocket() error {
-	var path, host, origin string
-	var versionOffered bool
+	var path, host, origin, subprotocol string
+	var offerError error
 	upgrader := ws.Upgrader{
 		// A browser learns from the refusal of a plain request that the relay is up.
 		Header: ws.HandshakeHeaderString("Access-Control-Allow-Origin: *\r\n"),
@@ -142,13 +149,13 @@ func (h *handshake) upgradeToWebSocket() error {
 			}
 			return nil
 		},
-		Protocol: func(name []byte) bool {
-			versionOffered = string(name) == protocol.Subprotocol
-			return versionOffered
+		ProtocolCustom: func(header []byte) (string, bool) {
+			subprotocol, offerError = h.selectSubprotocol(string(header))
+			return subprotocol, true
 		},
 		OnBeforeUpgrade: func() (ws.HandshakeHeader, error) {
 			h.upgradeTime = h.server.environment.ReadClock()
-			return nil, toRejection(h.checkRequest(path, host, origin, versionOffered))
+			return nil, toRejection(cmp.Or(offerError, h.checkRequest(path, host, origin, subprotocol != "")))
 		},
 	}
 	_, err := upgrader.Upgrade(h)
@@ -156,6 +163,17 @@ func (h *handshake) upgradeToWebSocket() error {
 		_, _ = io.WriteString(h, "HTTP/1.1 431 Request Header Fields Too Large\r\nContent-Length: 0\r\n\r\n")
 	}
 	return err
+}
+
+// selectSubprotocol returns "" if a Sec-WebSocket-Protocol header offers none that this listener speaks.
+func (h *handshake) selectSubprotocol(header string) (name string, err error) {
+	if h.subscribe, err = protocol.ParseJoinSubprotocols(header); h.subscribe != nil || err != nil {
+		return protocol.JoinSubprotocol, err
+	}
+	if slices.Contains(strings.Fields(strings.ReplaceAll(header, ",", " ")), protocol.Subprotocol) {
+		name = protocol.Subprotocol
+	}
+	return name, nil
 }
 
 func (h *handshake) checkRequest(path, host, origin string, versionOffered bool) error {
@@ -182,8 +200,11 @@ func toRejection(err error) error {
 func (h *handshake) answerSubscribe() error {
 	err := h.acceptSubscription()
 	if refusal, ok := errors.AsType[*protocol.Error](err); ok {
+		h.output = wsframe.AppendRefusal(h.output, refusal)
+	}
+	if err != nil && h.output != nil {
 		_ = h.socket.Wire.SetDeadline(time.Now().Add(CloseTimeout))
-		_, _ = h.Write(wsframe.AppendRefusal(nil, refusal)) // the connection is closed either way
+		_, _ = h.Write(h.output) // the connection is closed either way
 	}
 	return err
 }
@@ -191,18 +212,27 @@ func (h *handshake) answerSubscribe() error {
 // acceptSubscription returns a *protocol.Error if the client should be told why it failed.
 func (h *handshake) acceptSubscription() (err error) {
 	request := &Request{Socket: h.socket, Decoder: wsframe.NewDecoder(ws.StateServerSide, h.config.MaxMessageSize)}
-	if request.Subscribe, err = h.readSubscribe(&request.Decoder); err != nil {
-		return err
+	if request.Subscribe, request.IsEarly = h.subscribe, h.subscribe != nil; !request.IsEarly {
+		if request.Subscribe, err = h.readSubscribe(&request.Decoder); err != nil {
+			return err
+		}
+		request.RoundTrip = h.server.environment.ReadClock() - h.upgradeTime
+	}
+	if request.Ticket != nil {
+		if err := h.answerTicketRequest(request.Subscribe); err != nil {
+			return err
+		}
 	}
 	now := h.server.environment.ReadClock()
-	request.RoundTrip = now - h.upgradeTime
 	accept := &protocol.Accept{
 		Node: h.server.environment.NodeID, ClientTime: request.ClientTime, ServerTime: protocol.ToMicroseconds(now),
 	}
 	if h.session, err = h.config.Subscribe(request, accept); err != nil {
 		return protocol.AsError(err)
 	}
-	if _, err := h.Write(wsframe.AppendMessage(nil, accept)); err != nil {
+	output := wsframe.AppendMessage(h.output, accept)
+	h.output = nil
+	if _, err := h.Write(output); err != nil {
 		return err
 	}
 	return h.socket.Wire.SetDeadline(time.Time{})
@@ -224,7 +254,7 @@ func (h *handshake) readSubscribe(decoder *wsframe.Decoder) (*protocol.Subscribe
 		case err != nil:
 			return nil, err
 		case opCode == ws.OpBinary:
-			return parseSubscribe(payload)
+			return protocol.ParseSubscribe(payload)
 		case opCode == ws.OpPing:
 			h.socket.WritePlaintext(wsframe.AppendFrame(nil, ws.OpPong, payload))
 		case opCode == ws.OpClose:
@@ -232,17 +262,4 @@ func (h *handshake) readSubscribe(decoder *wsframe.Decoder) (*protocol.Subscribe
 			return nil, io.EOF
 		}
 	}
-}
-
-func parseSubscribe(data []byte) (*protocol.Subscribe, error) {
-	if messageType := protocol.GetType(data); messageType != protocol.TypeSubscribe {
-		return nil, protocol.Errorf(protocol.CodeBadRequest,
-			"the first message has type %d; expected Subscribe (%d)", messageType, protocol.TypeSubscribe)
-	}
-	message, err := protocol.Parse(data)
-	if err != nil {
-		return nil, err
-	}
-	subscribe := message.(*protocol.Subscribe)
-	return subscribe, protocol.ValidateMatchID(subscribe.Match)
 }

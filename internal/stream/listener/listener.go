@@ -64,6 +64,8 @@ type Config struct {
 	MaxMessageSize int
 	// CheckRequest judges the Host and Origin headers.
 	CheckRequest func(host, origin string) error
+	// IssueTicket, if not nil, answers a Subscribe with protocol.TicketOptions. A ticket has at least one relay.
+	IssueTicket func(*protocol.Subscribe) (protocol.Ticket, error)
 	// Subscribe admits a subscriber, and completes accept. Its error is sent to the client through protocol.AsError.
 	Subscribe func(request *Request, accept *protocol.Accept) (Session, error)
 }
@@ -76,6 +78,8 @@ type Request struct {
 	Decoder wsframe.Decoder
 	// RoundTrip is the time from the WebSocket upgrade to the message.
 	RoundTrip time.Duration
+	// IsEarly is true if the upgrade carried the message, so that RoundTrip is unknown.
+	IsEarly bool
 }
 
 // Session is an admitted subscriber. It must not use its socket before Start.

@@ -116,12 +116,18 @@ type estimator struct {
 }
 
 func newEstimator(handshakeRoundTrip time.Duration) estimator {
-	limit := min(max(handshakeRoundTrip, 0), maxRoundTrip)
-	return estimator{
-		rate: minByteRate, roundTrip: min(limit, maxInitialRoundTrip), roundTripLimit: limit,
-		least: roundTripSample{duration: protocol.MaxFrameAge}, leastTime: distantPast, lastArrival: distantPast,
+	e := estimator{
+		rate: minByteRate, least: roundTripSample{duration: protocol.MaxFrameAge}, leastTime: distantPast, lastArrival: distantPast,
 		remeasureTime: distantPast, sampleTime: distantPast,
 	}
+	e.setHandshakeRoundTrip(handshakeRoundTrip)
+	return e
+}
+
+// setHandshakeRoundTrip must precede the first sample.
+func (e *estimator) setHandshakeRoundTrip(roundTrip time.Duration) {
+	e.roundTripLimit = min(max(roundTrip, 0), maxRoundTrip)
+	e.roundTrip = min(e.roundTripLimit, maxInitialRoundTrip)
 }
 
 func scaleDuration(duration time.Duration, factor float64) time.Duration {

@@ -45,3 +45,24 @@ func (s *Subscriber) isNextToHole(snapshot *ring.Snapshot, keyframe *ring.Frame)
 	first := snapshot.GetFrame(start)
 	return first.Epoch == snapshot.Newest.Epoch && first.HoleCount != snapshot.HoleCount
 }
+
+// AwaitPing follows Init for a subscriber whose WebSocket handshake carried its Subscribe. Neither side knows the
+// round trip then, and the subscriber would overstate every age. So no frame is completed before HandlePing.
+func (s *Subscriber) AwaitPing() { s.awaitsPing = true }
+
+// HandlePing takes the first Ping after AwaitPing as the handshake's round trip, and ignores any other.
+func (s *Subscriber) HandlePing(now time.Duration) {
+	if s.awaitsPing {
+		s.awaitsPing = false
+		s.link.setHandshakeRoundTrip(now - s.startTime)
+	}
+}
+
+// sendFirstChunk is Next until HandlePing. frame may be nil.
+func (s *Subscriber) sendFirstChunk(now time.Duration, frame *ring.Frame) (send Send, ok bool) {
+	if s.wakeTime = Never; frame == nil || s.chunkIndex == frame.ChunkCount-1 || !s.canSendChunk(now, frame) {
+		return Send{}, false
+	}
+	s.chunkIndex++
+	return s.sendChunk(now, frame, s.chunkIndex-1), true
+}

@@ -78,6 +78,8 @@ type Subscriber struct {
 	referenceLost, sheddingGOP bool
 	keyframeLost               bool
 	state                      linkState
+	// awaitsPing is true from AwaitPing until the subscriber's first message.
+	awaitsPing bool
 	// hasNewerKeyframe is true if the ring holds a keyframe after the latest frame considered.
 	hasNewerKeyframe bool
 	// slowTime grows while the link is slow, and shrinks while it is not.
@@ -151,7 +153,7 @@ func (s *Subscriber) HandleAck(now time.Duration, ack protocol.Ack) error {
 		return protocol.Errorf(protocol.CodeBadAck, "acknowledgement has byte_count %d; expected %d (already acknowledged) to %d (sent)",
 			ack.ByteCount, link.ackedBytes, link.sentBytes)
 	}
-	if ack.ByteCount > link.ackedBytes {
+	if s.awaitsPing = false; ack.ByteCount > link.ackedBytes {
 		if flightTime, isRateSample := link.addSample(now, ack, s.streamRate, s.audio.byteRate); isRateSample {
 			s.updateSlowTime(flightTime)
 		}
@@ -164,6 +166,9 @@ func (s *Subscriber) HandleAck(now time.Duration, ack protocol.Ack) error {
 // frame is appended, an acknowledgement arrives or WakeTime passes.
 func (s *Subscriber) Next(now time.Duration, snapshot *ring.Snapshot) (send Send, ok bool) {
 	frame := s.selectFrame(now, snapshot)
+	if s.awaitsPing {
+		return s.sendFirstChunk(now, frame)
+	}
 	if s.wakeTime = Never; frame != nil {
 		s.wakeTime = s.getExpiryTime(frame)
 		ok = !s.isKeyframeDue(now, snapshot) && s.canSendChunk(now, frame)

@@ -9,6 +9,6 @@ import (
 
 func TestKnownBugBP3TwoRelayPausesCostDistantViewersFrames(t *testing.T) {
 	expectFrameLoss(t, "BP3", func(seed uint64) *world {
-		return relayFaultCase{2, 200 * time.Millisecond, maxRoundTrip, 4 * time.Second, 6 * time.Second}.runWorld(seed, nil)
+		return relayFaultCase{2, 200 * time.Millisecond, maxRoundTrip, 4 * time.Second, 6 * time.Second, false}.runWorld(seed, nil)
 	})
 }

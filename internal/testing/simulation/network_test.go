@@ -43,9 +43,11 @@ type socket struct {
 	onMessage func(message []byte)
 	onClose   func()
 
-	tcp         *tcpSender    // toward a viewer or another site
-	path        *tcplink.Link // toward another site
-	acceptedAt  time.Duration // on the server's clock, when it answered the WebSocket handshake
+	tcp        *tcpSender    // toward a viewer or another site
+	path       *tcplink.Link // toward another site
+	acceptedAt time.Duration // on the server's clock, when it answered the WebSocket handshake
+	// joinTicket, at a relay, answers the Subscribe that the WebSocket handshake has carried.
+	joinTicket  *protocol.Ticket
 	lastArrival time.Duration
 	undelivered []func() // sent by this end, and held up by a partition
 }
@@ -163,9 +165,20 @@ type connector struct {
 	*process
 	machine     transport.Machine
 	connections []*socket // by ConnectionID - 1
+	// joinTicket is the answer to a viewer's DialSubscribed, which connects to its first relay.
+	joinTicket *protocol.Ticket
 }
 
 func (c *connector) Dial(endpoint protocol.Endpoint) transport.ConnectionID {
+	return c.connect(endpoint, nil)
+}
+
+func (c *connector) DialSubscribed(_ protocol.Endpoint, subscribe *protocol.Subscribe) transport.ConnectionID {
+	return c.connect(c.joinTicket.Relays[0], protocol.Append(nil, subscribe))
+}
+
+// connect sends subscribe, unless it is nil, in the handshake.
+func (c *connector) connect(endpoint protocol.Endpoint, subscribe []byte) transport.ConnectionID {
 	target := c.world.processes[endpoint.Node]
 	local := &socket{owner: c.process, lastArrival: c.world.now + handshakeTripCount*(c.delay+target.delay)}
 	remote := &socket{owner: target, peer: local}
@@ -183,6 +196,10 @@ func (c *connector) Dial(endpoint protocol.Endpoint) transport.ConnectionID {
 		remote.startSender(cmp.Or(remote.path, c.accessLink))
 		target.accept(remote)
 		remote.transmitPacket(0, func() { c.machine.HandleOpen(c.readClock(), id) })
+		if subscribe != nil {
+			remote.joinTicket = c.joinTicket
+			remote.onMessage(subscribe)
+		}
 	})
 	c.world.logEvent("%s dials %s", c.id, target.id)
 	return id

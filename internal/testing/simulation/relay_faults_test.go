@@ -16,6 +16,7 @@ type relayFaultCase struct {
 	relayCount                 int
 	minRoundTrip, maxRoundTrip time.Duration
 	minDelay, maxDelay         time.Duration
+	joinsInOneConnection       bool
 }
 
 func (c relayFaultCase) runWorld(seed uint64, logf func(string, ...any)) *world {
@@ -32,7 +33,7 @@ func (c relayFaultCase) runWorld(seed uint64, logf func(string, ...any)) *world 
 	w.hasIsolatedFaults = c.relayCount == 1 || roundTrip <= maxNearRoundTrip // enables the freeze limit
 	access := tcplink.Config{Seed: w.random.Uint64()}
 	access.Profile = link.NewConstant(rateKbps, roundTrip, 100*time.Millisecond+2*roundTrip)
-	v := &viewer{isFast: true}
+	v := &viewer{isFast: true, joinsInOneConnection: c.joinsInOneConnection}
 	w.connectViewer(v, 0, subscription.Config{Timing: subscription.ViewerTiming, Seed: w.random.Uint64()}, access)
 	for end := w.now + firstFrameTimeout; len(v.received) == 0 && w.now < end; {
 		w.runUntil(w.events[0].at)
@@ -52,9 +53,10 @@ func (c relayFaultCase) runWorld(seed uint64, logf func(string, ...any)) *world 
 func TestRelayPausesCostNoFrame(t *testing.T) {
 	const millisecond = time.Millisecond
 	for name, test := range map[string]relayFaultCase{
-		"near joiner":    {1, 10 * millisecond, 120 * millisecond, 0, 700 * millisecond},
-		"distant joiner": {1, 120 * millisecond, maxRoundTrip, 0, 2 * time.Second},
-		"two relays":     {2, 10 * millisecond, 120 * millisecond, 4 * time.Second, 6 * time.Second},
+		"near joiner":    {1, 10 * millisecond, 120 * millisecond, 0, 700 * millisecond, false},
+		"distant joiner": {1, 120 * millisecond, maxRoundTrip, 0, 2 * time.Second, false},
+		"one connection": {1, 10 * millisecond, maxRoundTrip, 0, time.Second, true},
+		"two relays":     {2, 10 * millisecond, 120 * millisecond, 4 * time.Second, 6 * time.Second, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

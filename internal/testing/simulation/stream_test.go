@@ -78,7 +78,13 @@ func (s *stream) addSubscriber(connection *socket, subscribe []byte, admit func(
 	} else if s.world.defect != defectIgnoreReferences {
 		listener.Kind, listener.Authorize = fanout.Viewers, func(*protocol.Subscribe) (revocation.SubjectHash, error) { return "", nil }
 	}
-	receive := s.engine.Accept(serverSocket{connection}, listener, connection.acceptedAt, encodeClientFrame(subscribe))
+	var early *protocol.Subscribe
+	wire := encodeClientFrame(subscribe)
+	if connection.joinTicket != nil {
+		early, wire = parseMessage(subscribe).(*protocol.Subscribe), nil
+		listener.IssueTicket = func(*protocol.Subscribe) (protocol.Ticket, error) { return *connection.joinTicket, nil }
+	}
+	receive := s.engine.Accept(serverSocket{connection}, listener, connection.acceptedAt, early, wire)
 	connection.onMessage = func(data []byte) { receive(encodeClientFrame(data)) }
 	connection.onClose = func() { receive(nil) }
 }

@@ -32,7 +32,9 @@ type viewer struct {
 	// isMarginal marks the slowest link that counts as fast, with an RTT of up to 400 ms.
 	isMarginal bool
 	takesAudio bool
-	assembler  protocol.Assembler
+	// joinsInOneConnection gives the viewer its first ticket on that connection.
+	joinsInOneConnection bool
+	assembler            protocol.Assembler
 
 	// candidateIDs are the relays of the first ticket.
 	candidateIDs      []string
@@ -105,7 +107,11 @@ func (w *world) connectViewer(v *viewer, index int, config subscription.Config, 
 	for _, relay := range ticket.Relays {
 		v.candidateIDs = append(v.candidateIDs, relay.Node)
 	}
-	v.runAction(func() { v.session.SetTicket(v.readClock(), ticket) })
+	if v.joinTicket = &ticket; !v.joinsInOneConnection {
+		v.runAction(func() { v.session.SetTicket(v.readClock(), ticket) })
+	} else {
+		v.runAction(func() { v.session.Join(v.readClock(), v, "", ticket.Match, "") })
+	}
 }
 
 func (v *viewer) requestKeyframe() {

@@ -111,6 +111,13 @@ export class CoordinatorClient {
     this.#preferredIndex = role === 'relay' ? 0 : Math.floor(Math.random() * urls.length);
   }
 
+  /** Returns the URL that the next request tries first, and makes it start at the one after. */
+  takePreferredURL() {
+    const url = this.#urls[this.#preferredIndex];
+    this.#preferredIndex = (this.#preferredIndex + 1) % this.#urls.length;
+    return url;
+  }
+
   /**
    * Returns what `readResponse` gives for a 2xx response, or throws a TuvaloError. The next server is asked when one
    * fails or is slow, so the request must be idempotent.

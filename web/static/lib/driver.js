@@ -1,14 +1,14 @@
 // Sockets and timers for the pure state machines, like internal/session/transport.
 
 import { readClock } from './clock.js';
-import { MILLISECOND, SUBPROTOCOL, encodeMessage } from './protocol.js';
+import { MILLISECOND, SUBPROTOCOL, encodeMessage, listJoinSubprotocols } from './protocol.js';
 import { needsProbe, probeServer, recordHandshake, recordOpen } from './server-probe.js';
 
 /**
  * @import {Bytes, Endpoint, Message} from './protocol.js'
  *
  * @typedef {object} Transport Its methods never call the machine.
- * @property {(endpoint: Endpoint) => number} dial
+ * @property {(endpoint: Endpoint, subscribe?: Message) => number} dial The handshake carries `subscribe`.
  * @property {(id: number, message: Message) => void} send
  * @property {(id: number) => void} close
  *
@@ -80,13 +80,14 @@ export class Driver {
     for (const id of this.#connections.keys()) this.close(id);
   }
 
-  /** @param {Endpoint} endpoint */
-  dial({ url }) {
+  /** @param {Endpoint} endpoint @param {Message} [subscribe] */
+  dial({ url }, subscribe) {
     const id = ++this.#lastID;
     const connection = { probe: new AbortController() };
     this.#connections.set(id, connection);
     // The constructor throws, for example, for a ws URL on an https page.
-    this.#openSocket(id, url, connection).catch((error) => this.#reportClose(id, error));
+    this.#openSocket(id, url, connection, subscribe ? listJoinSubprotocols(subscribe) : [SUBPROTOCOL])
+      .catch((error) => this.#reportClose(id, error));
     return id;
   }
 
@@ -106,11 +107,11 @@ export class Driver {
     socket.close();
   }
 
-  /** @param {number} id @param {string} url @param {Connection} connection */
-  async #openSocket(id, url, connection) {
+  /** @param {number} id @param {string} url @param {Connection} connection @param {string[]} subprotocols */
+  async #openSocket(id, url, connection, subprotocols) {
     if (needsProbe(url)) await probeServer(url, connection.probe.signal);
     connection.probe.signal.throwIfAborted();
-    const socket = new WebSocket(url, SUBPROTOCOL);
+    const socket = new WebSocket(url, subprotocols);
     connection.socket = socket;
     recordHandshake(url);
     socket.binaryType = 'arraybuffer';

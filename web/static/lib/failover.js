@@ -2,12 +2,13 @@
 
 import { MILLISECOND, SECOND, SourceState, toTuvaloError } from './protocol.js';
 import { MAX_GAP, RelayConnection } from './relay-connection.js';
-import { RelayDialer } from './relay-dialer.js';
+import { HEDGE_DELAY, RelayDialer } from './relay-dialer.js';
 import { StallDetector } from './stall.js';
+import { TicketSchedule } from './ticket-schedule.js';
 
 /**
  * @import {Transport} from './driver.js'
- * @import {Endpoint} from './protocol.js'
+ * @import {Endpoint, Message} from './protocol.js'
  * @import {Fault} from './relay-dialer.js'
  *
  * @typedef {object} FailoverHandler
@@ -24,6 +25,8 @@ const INITIAL_WINDOW = 14600;
 const MAX_WARM_UP_AGE = 1300 * MILLISECOND;
 /** Lets a viewer notice a dead standby within 10 s. */
 const KEEPALIVE_INTERVAL = 5 * SECOND;
+/** An idle link delays a Pong by at most this. */
+const MAX_IDLE_DELAY = 30 * MILLISECOND;
 /** The peak gap shrinks by 100 ms in every 3.2 s. */
 const GAP_DECAY_DIVISOR = 32;
 
@@ -72,6 +75,13 @@ export class Failover {
     connection.silent = false;
   }
 
+  /** Returns whether the Pong waited in the queue of a silent link. @param {RelayConnection} standby @param {number} roundTrip */
+  recordStandbyPong(standby, roundTrip) {
+    this.dialer.recordStandbySuccess();
+    // After a WarmUp, a Pong may also wait behind its own padding.
+    return this.fault === 'silence' && standby.needsWarmUp && roundTrip > (this.current?.clock.minRTT ?? 0) + MAX_IDLE_DELAY;
+  }
+
   /** @param {number} now */
   resolveSpares(now) {
     this.#enforceDeadline(now);
@@ -97,6 +107,36 @@ export class Failover {
     this.spares.push(spare);
   }
 
+  /** Asks any server for the ticket and the frames. @param {number} now @param {string} serverURL @param {Message} subscribe */
+  startJoin(now, serverURL, subscribe) {
+    this.dialer.tickets.requestAt(now + HEDGE_DELAY);
+    this.#dialSubscribed(now, { node: '', url: `${serverURL.replace(/^http/, 'ws')}/v1/subscribe` }, subscribe);
+  }
+
+  /** Throws unless `answer` is the JoinAnswer that `connection` awaits. @param {RelayConnection} connection @param {Message} answer */
+  finishJoin(connection, { ticket, serving }) {
+    if (!connection.awaitsTicket || connection !== this.current || !ticket?.relays?.length) {
+      throw new Error('the JoinAnswer is missing, is unexpected or has no relay');
+    }
+    connection.awaitsTicket = false;
+    this.dialer.tickets = new TicketSchedule();
+    if (serving) [connection.endpoint] = ticket.relays;
+    else this.closeConnection(connection);
+  }
+
+  /** Dials the first relay of a ticket that came alone. @param {number} now @param {Endpoint} endpoint @param {Message} subscribe */
+  followJoin(now, endpoint, subscribe) {
+    if (this.spares.length > 0) return;
+    this.#dialSubscribed(now, endpoint, subscribe);
+    this.dialer.recordDial();
+  }
+
+  /** Opens a spare whose handshake carries `subscribe`. @param {number} now @param {Endpoint} endpoint @param {Message} subscribe */
+  #dialSubscribed(now, endpoint, subscribe) {
+    const spare = new RelayConnection(this.#transport.dial(endpoint, subscribe), endpoint, now);
+    this.spares.push(Object.assign(spare, { isSubscribed: true, awaitsTicket: 'ticket' in subscribe, isStandby: false }));
+  }
+
   getDeadline() {
     const silenceDeadline = this.current && !this.current.silent ? this.#stall.extendDeadline(this.current.silenceDeadline) : Infinity;
     const frameDeadline = this.current?.frameDeadline ?? Infinity;
@@ -120,8 +160,12 @@ export class Failover {
 
   /** @param {number} now @param {RelayConnection} connection @param {unknown} error */
   failConnection(now, connection, error) {
-    this.lastError = `${connection.endpoint.node}: ${toTuvaloError(error).message}`;
     this.closeConnection(connection);
+    if (connection.awaitsTicket) {
+      this.dialer.tickets.advanceRequest(now); // the request over HTTP finds the cause
+      return;
+    }
+    this.lastError = `${connection.endpoint.node}: ${toTuvaloError(error).message}`;
     this.dialer.recordFailure(now, connection.endpoint);
     this.dialer.delayDial(now, this.#handler.isRefused(now));
   }

@@ -41,6 +41,7 @@ export class LiveSource {
   #connectionCount = 0;
   #paused = false;
   #isFetchingTicket = false;
+  #isTokenNew = false;
   #ticketError = '';
   #isDelayed = false;
   /** Why the match has no video, until the next chunk. @type {'not_found' | 'scheduled' | 'interrupted' | undefined} */
@@ -76,7 +77,7 @@ export class LiveSource {
       handleFinish: (error) => this.#finish(error),
     }, { ...options, audio: true, events: true, acceptsReordering: true });
     this.#driver.start(this.#subscription);
-    this.#fetchTicket();
+    this.#joinMatch();
   }
 
   /** @param {Controls} controls */
@@ -125,22 +126,45 @@ export class LiveSource {
     this.#waitState = state;
   }
 
+  /** A paused viewer opens no connection, so it asks for its ticket over HTTP. */
+  async #joinMatch() {
+    const { match, site } = this.#options;
+    try {
+      getMatchPath(match); // throws for an invalid ID
+      await this.#tokens.refresh();
+      this.#isTokenNew = true;
+    } catch (error) {
+      this.#handleTicketError(toTuvaloError(error));
+      return;
+    }
+    if (this.#paused) this.#fetchTicket();
+    else this.#driver.run((now) => this.#subscription.join(now, this.#coordinators.takePreferredURL(), match, site));
+  }
+
   async #fetchTicket() {
     if (this.#isFetchingTicket) return;
     this.#isFetchingTicket = true;
     try {
       const { match, site, waits } = this.#options;
       const path = `${getMatchPath(match)}/watch?wait=${waits}${site ? `&${new URLSearchParams({ site })}` : ''}`;
-      const ticket = await this.#tokens.sendWithToken((token) => this.#coordinators.fetchJSON('POST', path, token));
-      this.#ticketError = '';
-      this.#setWaitState(ticket.state);
-      this.#isDelayed = ticket.delay_ms > 0;
-      this.#relayURLs = ticket.relays.map((/** @type {Endpoint} */ { url }) => url);
+      const postRequest = (/** @type {string} */ token) => this.#coordinators.fetchJSON('POST', path, token);
+      // The first request follows the join, whose token is still new.
+      const ticket = await (this.#isTokenNew ? postRequest(this.#tokens.token) : this.#tokens.sendWithToken(postRequest));
+      this.#recordTicket(ticket);
       this.#driver.run((now) => this.#subscription.setTicket(now, ticket));
     } catch (error) {
       if (!this.#subscription.isConnected) this.#handleTicketError(toTuvaloError(error));
     }
-    this.#isFetchingTicket = false;
+    this.#isFetchingTicket = this.#isTokenNew = false;
+  }
+
+  /** @param {Record<string, any>} ticket */
+  #recordTicket(ticket) {
+    this.#ticketError = '';
+    this.#isTokenNew = false;
+    this.#setWaitState(ticket.state);
+    this.#isDelayed = ticket.delay_ms > 0;
+    this.#relayURLs = ticket.relays.map((/** @type {Endpoint} */ { url }) => url);
   }
 
   /** @param {TuvaloError} error */
@@ -186,6 +210,7 @@ export class LiveSource {
 
   /** @param {Message} message */
   #handleControl({ type, ...fields }) {
+    if (type === 'JoinAnswer') this.#recordTicket(fields.ticket);
     if (type === 'StreamConfig') this.#config = /** @type {StreamConfig} */ (fields);
     if (type === 'End' && fields.interrupted && this.#options.waits) this.#setWaitState('interrupted');
   }

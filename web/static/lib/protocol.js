@@ -71,7 +71,7 @@ export const TYPE_NUMBERS = {
   Chunk: 1, Ack: 2, Heartbeat: 3, Ping: 4, Pong: 5, Saved: 6, KeyframeRequest: 7, Backfill: 8, Receipt: 9,
   Deadline: 10,
   Subscribe: 32, Accept: 33, StreamConfig: 34, Delivery: 35, Pause: 36, Resume: 37, End: 39, Error: 40,
-  WarmUp: 48, Padding: 49, PeerAvailable: 50,
+  WarmUp: 48, Padding: 49, PeerAvailable: 50, JoinAnswer: 51,
   Publish: 41, Activate: 42, Bitrate: 43, OriginStatus: 44, Discard: 45, ReplayInfo: 64, ReplayGap: 65, ReplayEnd: 66,
 };
 const TYPE_NAMES = new Map(Object.entries(TYPE_NUMBERS).map(([name, number]) => [number, name]));
@@ -228,6 +228,7 @@ export class FrameAssembler {
       throw new TuvaloError('bad_frame', `chunk of frame ${chunk.sequence} at offset ${chunk.offset} continues no frame`);
     }
     frame.payload.set(chunk.data, chunk.offset);
+    frame.capture_time = chunk.capture_time; // its translation improves with each Pong
     this.#size += chunk.data.length;
     return isLastChunk(chunk) ? frame : undefined;
   }
@@ -272,4 +273,10 @@ export function getCursorAfter({ epoch, sequence, kind, reference, timestamp }, 
   if (kind === FrameKind.AUDIO) return { ...previous, audio: position };
   if (kind === FrameKind.T2) return { ...previous, ...position };
   return { ...previous, ...position, base_sequence: kind === FrameKind.T1 ? reference : sequence };
+}
+
+/** Returns what a WebSocket handshake offers in order to carry `subscribe`. @param {Message} subscribe */
+export function listJoinSubprotocols(subscribe) {
+  const base64 = btoa(String.fromCharCode(...encodeMessage(subscribe)));
+  return [`${SUBPROTOCOL}.join`, `tuvalo.subscribe.${base64.replaceAll('+', '-').replaceAll('/', '_').replaceAll('=', '')}`];
 }

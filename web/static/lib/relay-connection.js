@@ -39,6 +39,10 @@ export class RelayConnection {
   /** Marks a spare that replaces even a connection without a fault. */
   isVoluntary = false;
   needsWarmUp = false;
+  /** True if the handshake carries the Subscribe. */
+  isSubscribed = false;
+  /** True until the JoinAnswer, if that Subscribe asks for one. */
+  awaitsTicket = false;
   /** @type {number} */
   state = SourceState.HEALTHY;
   clock = new ClockEstimator();
@@ -53,7 +57,7 @@ export class RelayConnection {
   /** Finite from a Deadline message until the chunk that follows it. */
   frameDeadline = Infinity;
 
-  /** Of the frame in progress, so that all its chunks agree. */
+  /** Of the latest video chunk. */
   captureTime = 0;
   consumedBytes = 0;
   consumedAt = 0;

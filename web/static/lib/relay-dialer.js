@@ -98,6 +98,11 @@ export class RelayDialer {
     if (candidate) candidate.failedAt = now;
   }
 
+  /** Counts a dial that `takeEndpoint` has not chosen. */
+  recordDial() {
+    this.#faultBackoff.count++;
+  }
+
   recordStandbyOverload() {
     this.#standbyBackoff.count = Math.max(this.#standbyBackoff.count, OVERLOAD_FAILURE_COUNT);
   }

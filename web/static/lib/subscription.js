@@ -2,13 +2,13 @@
 // internal/session/subscription, as web/testdata/sessions checks, and adds pausing.
 
 import { Failover } from './failover.js';
+import { LinkRate } from './link-rate.js';
 import { MatchIdentity } from './match-identity.js';
 import { PlaybackMonitor } from './playback-monitor.js';
 import {
   EMPTY_CURSOR, FrameKind, MAX_LAYER_COUNT, MILLISECOND, SourceState, TYPE_NUMBERS, TuvaloError,
   canFollowCursor, getCursorAfter, getCursorEpoch, isLastChunk, isVideo, parseMessage,
 } from './protocol.js';
-import { OUTAGE_GAP } from './relay-connection.js';
 import { HEDGE_DELAY } from './relay-dialer.js';
 
 /**
@@ -28,13 +28,6 @@ import { HEDGE_DELAY } from './relay-dialer.js';
 
 /** How long a relay may take to answer the Resume that ends a pause. */
 const RESUME_TIMEOUT = 700 * MILLISECOND;
-/** An idle link delays a Pong by at most this. */
-const MAX_IDLE_DELAY = 30 * MILLISECOND;
-/**
- * Beyond this, a failover to a standby without padding loses frames. A joiner then cannot wait
- * until the relay has measured its link, and relies on its latest keyframe's rate.
- */
-const MAX_COLD_ROUND_TRIP = 220 * MILLISECOND;
 
 /** One subscription to one match. It implements Machine. */
 export class Subscription {
@@ -54,10 +47,7 @@ export class Subscription {
   #identity;
   #cursor = EMPTY_CURSOR;
   #newestKeyframe = { epoch: 0, sequence: 0 };
-  /** Of the latest Delivery. */
-  #linkKbps = 0;
-  /** Of the latest StreamConfig. */
-  #bitrateKbps = 0;
+  #rate = new LinkRate();
   #paused = false;
   #finished = false;
 
@@ -75,8 +65,8 @@ export class Subscription {
     this.#failover = new Failover(transport, {
       sendResume: (connection) => this.#sendResume(connection),
       announceConnection: (now, connection) => this.#announceConnection(now, connection),
-      getStreamKbps: () => this.#getStreamKbps(),
-      getFastLinkKbps: (connection) => this.#getFastLinkKbps(connection),
+      getStreamKbps: () => this.#rate.getStreamKbps(),
+      getFastLinkKbps: (connection) => this.#rate.getFastLinkKbps(connection, this.#playback),
       isRefused: (now) => this.isFull && !this.#playback.isPlaying(now),
     });
   }
@@ -96,8 +86,25 @@ export class Subscription {
     return this.#failover.lastError;
   }
 
+  /**
+   * Starts a viewer that has no ticket. Its first connection, to the relay or coordinator at `serverURL`, asks for
+   * the ticket and the frames in its handshake. If that fails or is slow, the subscription calls `requestTicket`.
+   * @param {number} now @param {string} serverURL @param {string} match
+   */
+  join(now, serverURL, match, site = '') {
+    this.#ticket.match = match;
+    this.#failover.startJoin(now, serverURL, { ...this.#createSubscribe(now), ticket: { site, wait: this.#waits } });
+    this.tick(now);
+  }
+
   /** Replaces the candidates. Open connections stay. @param {number} now @param {Ticket} ticket */
   setTicket(now, ticket) {
+    this.#applyTicket(now, ticket);
+    this.tick(now);
+  }
+
+  /** @param {number} now @param {Ticket} ticket */
+  #applyTicket(now, ticket) {
     this.#ticket = ticket;
     if (this.#identity.shouldFollowTicket(ticket)) this.#leaveMatch();
     this.#checkIdentity('incarnation', ticket.incarnation);
@@ -108,7 +115,6 @@ export class Subscription {
       this.#failover.lastError = 'every relay is full';
       if (!this.#playback.isPlaying(now)) this.#failover.dialer.waitForRoom(now);
     }
-    this.tick(now);
   }
 
   /**
@@ -144,19 +150,27 @@ export class Subscription {
   handleOpen(now, id) {
     const connection = this.#failover.findConnection(id);
     if (!connection) return;
-    if (this.#failover.current) {
+    if (this.#failover.current && connection.isSubscribed) {
+      this.#failover.closeConnection(connection);
+    } else if (this.#failover.current) {
       connection.isStandby &&= this.#failover.fault === 'none';
     } else {
       // A slow handshake is the first evidence of a slow link or a busy relay.
       this.#failover.makeCurrent(now, connection, Math.max(HEDGE_DELAY, now - connection.dialedAt));
       connection.paused = false;
     }
+    if (connection.isSubscribed) return;
     this.#transport.send(id, {
-      type: 'Subscribe', match: this.#ticket.match, token: this.#handler.getToken(), route: this.#ticket.route,
+      ...this.#createSubscribe(now),
       ...(connection.paused ? { paused: true, standby: connection.isStandby } : this.#getResumeFields()),
       ...(connection.isStandby && { relay: this.#failover.current?.endpoint.node }),
-      ...this.#capabilities, client_time_us: now,
     });
+  }
+
+  /** @param {number} now @returns {Message} */
+  #createSubscribe(now) {
+    const { match, route } = this.#ticket;
+    return { type: 'Subscribe', match, token: this.#handler.getToken(), route, ...this.#capabilities, client_time_us: now };
   }
 
   /** @param {number} now @param {number} id @param {Bytes} bytes */
@@ -168,6 +182,7 @@ export class Subscription {
     try {
       const message = parseMessage(bytes);
       if (message.type === 'Chunk') this.#receiveChunk(now, connection, /** @type {Chunk} */ (message), bytes.length);
+      else if (message.type === 'JoinAnswer' || connection.awaitsTicket) this.#receiveJoinAnswer(now, connection, message);
       else this.#receiveControl(now, connection, message);
       if (connection === this.#failover.current) {
         this.isFull = false;
@@ -213,7 +228,7 @@ export class Subscription {
     if (isLastChunk(chunk) && !canFollowCursor(this.#cursor, chunk)) {
       throw new Error(`frame ${chunk.sequence} is out of order or undecodable at cursor ${JSON.stringify(this.#cursor)}`);
     }
-    chunk.capture_time = chunk.offset === 0 ? connection.clock.toLocal(now, chunk.capture_time) : connection.captureTime;
+    chunk.capture_time = connection.clock.toLocal(now, chunk.capture_time);
     if (isVideo(chunk.kind)) connection.captureTime = chunk.capture_time;
     connection.frameDeadline = Infinity;
     this.#handler.handleChunk(chunk, (consumedAt) => {
@@ -243,7 +258,7 @@ export class Subscription {
         break;
       case 'Pong':
         connection.clock.addSample(message.client_time, message.server_time, now);
-        if (connection.isStandby) this.#recordStandbyPong(connection, now - message.client_time);
+        if (connection.isStandby) this.#playback.hasQueued = this.#failover.recordStandbyPong(connection, now - message.client_time);
         break;
       case 'Delivery':
         this.#receiveDelivery(connection, message);
@@ -253,7 +268,7 @@ export class Subscription {
         break;
       case 'StreamConfig':
         connection.config = message;
-        this.#bitrateKbps = message.bitrate_kbps ? message.bitrate_kbps + (message.audio?.bitrate_kbps ?? 0) : 0;
+        this.#rate.bitrateKbps = message.bitrate_kbps ? message.bitrate_kbps + (message.audio?.bitrate_kbps ?? 0) : 0;
         this.#checkIdentity('broadcast', message.broadcast);
         if (this.#finished) return;
         break;
@@ -265,6 +280,15 @@ export class Subscription {
         return;
     }
     if (isCurrent) this.#handler.handleControl(message);
+  }
+
+  /** @param {number} now @param {RelayConnection} connection @param {Message} answer */
+  #receiveJoinAnswer(now, connection, answer) {
+    this.#failover.finishJoin(connection, answer);
+    this.#handler.handleControl(answer);
+    this.#applyTicket(now, answer.ticket);
+    if (answer.serving || answer.ticket.full || this.#finished || this.#paused) return;
+    this.#failover.followJoin(now, answer.ticket.relays[0], this.#createSubscribe(now));
   }
 
   /** Ends the session if `value` differs from an earlier one. @param {'incarnation' | 'broadcast'} field */
@@ -289,15 +313,6 @@ export class Subscription {
     connection.state = heartbeat.state;
     if (connection !== this.#failover.current || connection.paused) return;
     this.#playback.recordHeartbeat(now, heartbeat, connection.level);
-  }
-
-  /** @param {RelayConnection} standby @param {number} roundTrip */
-  #recordStandbyPong(standby, roundTrip) {
-    const { current, dialer, fault } = this.#failover;
-    dialer.recordStandbySuccess();
-    // After a WarmUp, a Pong may also wait behind its own padding.
-    this.#playback.hasQueued = fault === 'silence' && standby.needsWarmUp
-      && roundTrip > (current?.clock.minRTT ?? 0) + MAX_IDLE_DELAY;
   }
 
   /** @param {RelayConnection} connection @param {Message} end */
@@ -325,7 +340,7 @@ export class Subscription {
 
   /** @param {RelayConnection} connection @param {Message} delivery */
   #receiveDelivery(connection, delivery) {
-    this.#linkKbps = delivery.link_kbps ?? 0;
+    this.#rate.linkKbps = delivery.link_kbps ?? 0;
     this.#failover.dialer.isRelayBusy = delivery.busy ?? false;
     [connection.level, connection.ackInterval] = [delivery.level, (delivery.ack_interval_ms ?? 0) * MILLISECOND];
     if (delivery.level === 'too_slow') this.#playback.markTooSlow();
@@ -367,28 +382,8 @@ export class Subscription {
     this.#transport.send(connection.id, { type: 'Resume', ...this.#getResumeFields() });
   }
 
-  /** Returns the link's rate if it is known to exceed the stream's, or else 0. @param {RelayConnection} connection */
-  #getFastLinkKbps(connection) {
-    const needsWarmStandby = connection.clock.minRTT > MAX_COLD_ROUND_TRIP;
-    const linkKbps = this.#linkKbps || (needsWarmStandby ? this.#playback.keyframeKbps : 0);
-    return connection.level === 'full' && linkKbps > this.#bitrateKbps ? linkKbps : 0;
-  }
-
-  /** Returns the configured bitrate, or without one a rate that the link carries easily. */
-  #getStreamKbps() {
-    return this.#bitrateKbps || Math.floor(this.#linkKbps / 2);
-  }
-
-  /**
-   * Withholds a high link rate after an outage or a collapse, which a relay's Delivery could not
-   * report. A joiner that has kept up so far claims the rate of a fast link, because a
-   * measurement would take the time of its frames.
-   */
   #getResumeFields() {
-    let linkKbps = this.#linkKbps;
-    if (linkKbps === 0 && this.#playback.isKeepingUp) linkKbps = Math.floor(this.#bitrateKbps * 3 / 2);
-    const hasSlowed = this.#failover.peakGap > OUTAGE_GAP || this.#playback.isTooSlow;
-    return { cursor: this.#cursor, link_kbps: linkKbps > this.#bitrateKbps && hasSlowed ? 0 : linkKbps };
+    return { cursor: this.#cursor, link_kbps: this.#rate.getResumeKbps(this.#playback, this.#failover.peakGap) };
   }
 
   /** @param {TuvaloError} [error] */

@@ -51,7 +51,7 @@ export class TicketSchedule {
 
   /** @param {number} now */
   waitForRoom(now) {
-    this.#requestAt(now + getBackoff(FULL_TICKET_INTERVAL, FULL_TICKET_INTERVAL, 0));
+    this.requestAt(now + getBackoff(FULL_TICKET_INTERVAL, FULL_TICKET_INTERVAL, 0));
   }
 
   recordSuccess() {
@@ -64,12 +64,17 @@ export class TicketSchedule {
     const delay = code === 'unknown_match'
       ? getBackoff(MIN_POLL_INTERVAL + (now - this.#failingSince) / POLL_BACKOFF_DIVISOR, MAX_POLL_INTERVAL, 0)
       : getBackoff(INITIAL_TICKET_BACKOFF, MAX_TICKET_BACKOFF, this.#failureCount);
-    this.#requestAt(now + delay);
+    this.requestAt(now + delay);
     this.#failureCount++;
   }
 
+  /** Makes a planned request due at once. @param {number} now */
+  advanceRequest(now) {
+    this.#dueAt = Math.min(this.#dueAt, now);
+  }
+
   /** @param {number} dueAt */
-  #requestAt(dueAt) {
+  requestAt(dueAt) {
     this.isNeeded = true;
     this.#dueAt = dueAt;
     this.#interval = 0;

@@ -42,6 +42,8 @@ type Config struct {
 	Start time.Duration
 	// Coordinators are the URLs that issue tickets. With sites, they are those of Relays.
 	Coordinators []string
+	// JoinsInOneConnection is false for a release whose servers do not speak protocol.JoinSubprotocol.
+	JoinsInOneConnection bool
 	// Relays, by index, is needed for initial_relay and for sites.
 	Relays []protocol.Endpoint
 	TLS    *tls.Config

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -47,6 +48,16 @@ type connection struct {
 // each on the link. The real handshake happens when the second request arrives, so
 // a refusal takes one round trip longer than on a real network.
 func (v *viewer) Dial(endpoint protocol.Endpoint) transport.ConnectionID {
+	return v.startConnection(endpoint, nil)
+}
+
+// DialSubscribed implements transport.Joiner.
+func (v *viewer) DialSubscribed(endpoint protocol.Endpoint, subscribe *protocol.Subscribe) transport.ConnectionID {
+	return v.startConnection(endpoint, protocol.ListJoinSubprotocols(subscribe))
+}
+
+// startConnection takes the subprotocols of a join, or nil.
+func (v *viewer) startConnection(endpoint protocol.Endpoint, joinSubprotocols []string) transport.ConnectionID {
 	v.dialCount++
 	v.recorder.RecordAttempt()
 	ctx, cancel := context.WithCancel(v.loop.lifetime)
@@ -56,17 +67,24 @@ func (v *viewer) Dial(endpoint protocol.Endpoint) transport.ConnectionID {
 		inspector: frameInspector{matchHash: synthetic.HashMatch(v.plan.Match.ID)},
 	}
 	v.connections = append(v.connections, c)
+	// A join's frames follow its upgrade at once, so its real handshake waits until the last request arrives.
+	delaysHandshake := joinSubprotocols != nil && strings.HasPrefix(endpoint.URL, "wss:")
 	handshake := func() action {
-		opened, err := v.loop.dialSocket(ctx, v.plan, endpoint.URL)
-		return func(now time.Duration) { c.completeDial(now, opened, err) }
+		opened, err := v.loop.dialSocket(ctx, v.plan, endpoint.URL, joinSubprotocols)
+		return func(now time.Duration) { c.completeDial(now, opened, err, delaysHandshake) }
 	}
-	v.simulateRoundTrip(synAckSize, func(time.Duration) {
-		v.sendUp(func(time.Duration) { v.loop.startTask(v, handshake) })
+	sendRequest := func(time.Duration) { v.sendUp(func(time.Duration) { v.loop.startTask(v, handshake) }) }
+	v.simulateRoundTrip(synAckSize, func(now time.Duration) {
+		if delaysHandshake {
+			v.simulateRoundTrip(serverHelloSize, sendRequest)
+		} else {
+			sendRequest(now)
+		}
 	})
 	return c.id
 }
 
-func (c *connection) completeDial(now time.Duration, opened *socket, err error) {
+func (c *connection) completeDial(now time.Duration, opened *socket, err error, hasSimulatedTLS bool) {
 	v := c.viewer
 	if c.socket = opened; err == nil {
 		opened.buffers, v.loop.connections[opened.descriptor] = &v.loop.buffers, c
@@ -81,7 +99,7 @@ func (c *connection) completeDial(now time.Duration, opened *socket, err error) 
 			v.session.HandleOpen(now, c.id)
 		}
 	}
-	if opened.tls == nil {
+	if opened.tls == nil || hasSimulatedTLS {
 		v.sendDown(now, upgradeResponseSize, open)
 		return
 	}
@@ -96,7 +114,10 @@ func (c *connection) failConnection(now time.Duration, operation string, err err
 	v.sendDown(now, 0, func(now time.Duration) {
 		if !c.abandoned {
 			c.abandoned = true
-			c.recordEnd(now, v.recordError(operation, err))
+			// As with a ticket request over HTTP, one server's failure is no error while others remain to be asked.
+			if c.endpoint.Node != "" {
+				c.recordEnd(now, v.recordError(operation, err))
+			}
 			v.session.HandleClose(now, c.id, err)
 		}
 	})

@@ -25,7 +25,7 @@ const maxLoopbackSegmentSize = 64 << 10
 
 // dialSocket performs the TCP, TLS and WebSocket handshakes. It blocks until they end or
 // ctx does, and returns a socket that the Go runtime no longer polls.
-func (w *worker) dialSocket(ctx context.Context, plan *population.Viewer, address string) (*socket, error) {
+func (w *worker) dialSocket(ctx context.Context, plan *population.Viewer, address string, joinSubprotocols []string) (*socket, error) {
 	target, err := url.Parse(address)
 	if err != nil {
 		return nil, err
@@ -41,7 +41,7 @@ func (w *worker) dialSocket(ctx context.Context, plan *population.Viewer, addres
 	defer context.AfterFunc(ctx, func() { _ = tcp.Close() })()
 
 	s := &socket{Conn: tcp, flow: flow}
-	if err := w.upgradeSocket(s, target); err != nil {
+	if err := w.upgradeSocket(s, target, joinSubprotocols); err != nil {
 		return nil, err
 	}
 	raw, err := tcp.(*net.TCPConn).SyscallConn()
@@ -101,14 +101,15 @@ func (w *worker) exchangeKeys(s *socket, hostName string) error {
 	return err
 }
 
-func (w *worker) upgradeSocket(s *socket, target *url.URL) error {
+func (w *worker) upgradeSocket(s *socket, target *url.URL, joinSubprotocols []string) error {
 	if target.Scheme == "wss" {
 		if err := w.exchangeKeys(s, target.Hostname()); err != nil {
 			return err
 		}
 	}
-	var upgrader ws.Dialer
-	if w.PeerURL != "" {
+	s.isUpgrading = true
+	upgrader := ws.Dialer{Protocols: joinSubprotocols}
+	if w.PeerURL != "" || joinSubprotocols != nil {
 		_, _, err := upgrader.Upgrade(unbufferedStream{s.getStream()}, target)
 		return err
 	}
@@ -121,7 +122,7 @@ func (w *worker) upgradeSocket(s *socket, target *url.URL) error {
 }
 
 // unbufferedStream keeps the upgrade from reading past the HTTP response, because a
-// peer's first message may follow it at once.
+// server's first message may follow it at once.
 type unbufferedStream struct{ io.ReadWriter }
 
 func (s unbufferedStream) Read(buffer []byte) (int, error) {

@@ -2,6 +2,7 @@ package audience
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -22,13 +23,20 @@ type connectionHistory struct {
 
 // recordControl notes a message other than a chunk, before the session handles it.
 func (c *connection) recordControl(now time.Duration, data []byte) {
-	if messageType := protocol.GetType(data); messageType != protocol.TypeHeartbeat && messageType != protocol.TypeError {
+	if !slices.Contains([]protocol.MessageType{protocol.TypeHeartbeat, protocol.TypeError, protocol.TypeJoinAnswer}, protocol.GetType(data)) {
 		return
 	}
 	switch message, _ := protocol.Parse(data); message := message.(type) { // The session reports a malformed message.
 	case *protocol.Heartbeat:
 		c.history.sourceState = message.State
+	case *protocol.JoinAnswer:
+		if c.viewer.recordTicket(&message.Ticket); message.IsServing {
+			c.endpoint = message.Ticket.Relays[0]
+		}
 	case *protocol.Error:
+		if c.endpoint.Node == "" {
+			return // the viewer repeats its ticket request, and records that answer
+		}
 		c.recordEnd(now, c.viewer.recordError("relay", message)+": "+message.Message)
 		if message.Code == protocol.CodeOverloaded {
 			c.recordOverload(now)

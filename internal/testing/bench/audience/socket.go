@@ -49,6 +49,8 @@ type socket struct {
 	flow       *kernellink.Flow // nil without kernel_link
 	// handshakeSize is the number of bytes read before wireOffset 0.
 	handshakeSize int64
+	// isUpgrading is true from the end of the TLS handshake on.
+	isUpgrading bool
 
 	wireOffset, plaintextOffset int64
 	// receivedAt is when the kernel received the last byte read, or zero if unknown.
@@ -71,6 +73,9 @@ func (s *socket) Read(buffer []byte) (count int, err error) {
 			return 0, unix.EAGAIN
 		}
 		flight := make([]byte, handshakeReadSize)
+		if s.isUpgrading { // a join's first messages must stay in the kernel, which gives their arrival time
+			flight = flight[:min(len(flight), s.countRemainingRecordBytes())]
+		}
 		if count, err = s.readHandshake(flight); err != nil {
 			return 0, err
 		}
@@ -78,13 +83,25 @@ func (s *socket) Read(buffer []byte) (count int, err error) {
 	}
 	// While the header is incomplete, recordSize is wrong but exceeds the input.
 	copy(s.recordHeader[min(s.recordOffset, tlsRecordHeaderSize):], s.input)
-	recordSize := tlsRecordHeaderSize + int(binary.BigEndian.Uint16(s.recordHeader[tlsRecordHeaderSize-2:]))
+	recordSize := s.getRecordSize()
 	count = copy(buffer, s.input[:min(len(s.input), recordSize-s.recordOffset)])
 	s.input = s.input[count:]
 	if s.recordOffset += count; s.recordOffset == recordSize {
 		s.recordOffset = 0
 	}
 	return count, err
+}
+
+func (s *socket) getRecordSize() int {
+	return tlsRecordHeaderSize + int(binary.BigEndian.Uint16(s.recordHeader[tlsRecordHeaderSize-2:]))
+}
+
+// countRemainingRecordBytes returns how many unread bytes are known to belong to the current record.
+func (s *socket) countRemainingRecordBytes() int {
+	if s.recordOffset < tlsRecordHeaderSize {
+		return tlsRecordHeaderSize - s.recordOffset
+	}
+	return s.getRecordSize() - s.recordOffset
 }
 
 func (s *socket) readHandshake(buffer []byte) (int, error) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/netio/httpapi"
+	"tuvalo.example/spectator/internal/session/subscription"
 	"tuvalo.example/spectator/internal/testing/bench/population"
 	"tuvalo.example/spectator/protocol"
 )
@@ -23,6 +24,30 @@ const (
 )
 
 var errServiceFull = errors.New("full")
+
+// joinsInOneConnection is false for a viewer whose first ticket the scenario changes.
+func (l *loop) joinsInOneConnection(plan *population.Viewer) bool {
+	return l.JoinsInOneConnection && l.PeerURL == "" && plan.InitialRelay == population.NormalPlacement && !plan.Group.StandbyOnSameRelay
+}
+
+// startViewing is the viewer's first action.
+func (v *viewer) startViewing() {
+	l, match := v.loop, v.plan.Match.ID
+	if !l.joinsInOneConnection(v.plan) {
+		v.RequestTicket()
+		return
+	}
+	if l.Token != nil {
+		token, err := l.Token(l.lifetime, match) // it signs or returns a cached token, and does no I/O
+		if err != nil {
+			v.handleTicketError(err)
+			return
+		}
+		v.session.SetToken(token)
+	}
+	v.joinURL = listServers(l.Coordinators, v.plan.SiteRelays).GetPreferredURL()
+	v.session.(*subscription.Session).Join(v.now, v, v.joinURL, match, "")
+}
 
 // RequestTicket implements subscription.Handler. The request takes one round trip on the
 // link, because the page that embeds a player has just connected to the server.
@@ -58,6 +83,7 @@ func (v *viewer) fetchTicket() (ticket protocol.Ticket, token string, err error)
 	}
 	if v.servers == nil || v.plan.SiteRelays != nil && v.ticketClient == nil {
 		v.servers = listServers(l.Coordinators, v.plan.SiteRelays)
+		v.servers.AvoidURL(v.joinURL)
 	}
 	if v.ticketClient == nil {
 		v.ticketClient = httpapi.NewClient(l.TLS.Clone())
@@ -119,16 +145,20 @@ func (v *viewer) handleTicketError(err error) {
 	}
 }
 
+func (v *viewer) recordTicket(ticket *protocol.Ticket) {
+	if ticket.Full && v.current == nil {
+		v.recordError("ticket", errServiceFull)
+		v.recorder.RecordAnswer(v.now)
+	}
+}
+
 func (v *viewer) handleTicket(ticket protocol.Ticket, token string, err error) {
 	v.isFetchingTicket = false
 	if err != nil {
 		v.handleTicketError(err)
 		return
 	}
-	if ticket.Full && v.current == nil {
-		v.recordError("ticket", errServiceFull)
-		v.recorder.RecordAnswer(v.now)
-	}
+	v.recordTicket(&ticket)
 	if v.plan.Group.StandbyOnSameRelay && len(ticket.Relays) > 0 {
 		alias := ticket.Relays[0]
 		alias.Node += aliasSuffix

@@ -62,6 +62,8 @@ type viewer struct {
 
 	heapIndex int
 
+	// joinURL is the server of the first connection, if that asked for the ticket.
+	joinURL string
 	// servers is nil until the first ticket request.
 	servers      *httpapi.ServerList
 	ticketClient *http.Client // nil unless the viewer waits for room
@@ -80,7 +82,9 @@ func newViewer(l *loop, plan *population.Viewer) *viewer {
 	profile, ticketAt := plan.Link, plan.GetArrivalTime()
 	if plan.Group.KernelLink {
 		profile = link.NewConstant(unshapedRateKbps, 0, 0)
-		ticketAt += plan.Link.RTT // Ticket requests cross no kernel link.
+		if !l.joinsInOneConnection(plan) {
+			ticketAt += plan.Link.RTT // Ticket requests cross no kernel link.
+		}
 	}
 	v := &viewer{
 		loop: l, plan: plan, recorder: checker.NewRecorder(plan, &l.result, l.digests),
@@ -139,7 +143,7 @@ func (v *viewer) runTimer() {
 		v.session.Tick(v.now)
 	case v.ticketAt:
 		v.ticketAt = link.Never
-		v.RequestTicket()
+		v.startViewing()
 	case v.spamAt:
 		v.spamAt += keyframeSpamInterval
 		v.session.RequestKeyframe()

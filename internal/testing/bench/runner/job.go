@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -10,8 +11,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/gobwas/ws"
+
 	"tuvalo.example/spectator/client"
 	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/netio/wsconn"
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/testing/bench/audience"
 	"tuvalo.example/spectator/internal/testing/bench/encoder"
@@ -173,5 +177,21 @@ func (j *job) runAudience(ctx context.Context, source *scenario.Scenario) (any, 
 		Scenario: source, WorkerIndex: j.Audience.WorkerIndex, WorkerCount: j.Audience.WorkerCount,
 		Start: clock.FromTime(j.Clock.ToTime(0)), Relays: j.Audience.Relays,
 		Coordinators: options.Coordinators, TLS: options.TLS, Token: options.Token,
+		JoinsInOneConnection: speaksJoinSubprotocol(ctx, options),
 	})
+}
+
+// speaksJoinSubprotocol is false for a release that refuses the WebSocket handshake of a join, so that
+// a comparison does not charge it for one.
+func speaksJoinSubprotocol(ctx context.Context, options client.Options) bool {
+	server := protocol.NewEndpoint("", options.Coordinators[0], protocol.SubscribePath)
+	offer := protocol.ListJoinSubprotocols(&protocol.Subscribe{Match: "probe", Ticket: new(protocol.TicketOptions)})
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	connection, err := wsconn.DialSubprotocols(ctx, server.URL, options.TLS, offer)
+	if err == nil {
+		connection.Close()
+	}
+	_, isRefused := errors.AsType[ws.StatusError](err)
+	return !isRefused
 }
