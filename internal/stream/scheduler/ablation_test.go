@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"go.yaml.in/yaml/v3"
 	"golang.org/x/sync/errgroup"
 
 	"tuvalo.example/spectator/internal/testing/bench/link"
@@ -18,6 +20,17 @@ import (
 )
 
 var firstSeed = flag.Uint64("first-seed", 7000, "BenchmarkRandomLinks: the seed of the first stream")
+
+// simulatedParameters are those of every simulated viewer.
+var simulatedParameters = DefaultParameters
+
+func init() {
+	flag.Func("parameters", "YAML that changes Parameters, with lower-case keys: {t1budget: 1s, link: {ratememory: 80ms}}", func(text string) error {
+		decoder := yaml.NewDecoder(strings.NewReader(text))
+		decoder.KnownFields(true)
+		return decoder.Decode(&simulatedParameters)
+	})
+}
 
 // drawPath gives viewer a queue, a driver and a handshake, and half of the viewers TCP instead of a proxy.
 func (g generator) drawPath(viewer *conditions, maxLossPercent float64) {

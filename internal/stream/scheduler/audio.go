@@ -3,23 +3,9 @@ package scheduler
 import (
 	"time"
 
+	"tuvalo.example/spectator/internal/stream/estimator"
 	"tuvalo.example/spectator/internal/stream/ring"
 	"tuvalo.example/spectator/protocol"
-)
-
-// journal/audio-delivery.md has the measurements behind these constants.
-const (
-	// maxAudioHold is how long after the previous write a viewer's audio waits for video, with which it costs no
-	// write of its own. It is shorter than the driver's heartbeat timer, so audio replaces the heartbeats.
-	maxAudioHold = protocol.HeartbeatInterval - 15*time.Millisecond
-	// Audio that is older than maxLiveAudioAge is part of a backlog, as after a failover.
-	maxLiveAudioAge = 300 * time.Millisecond
-	// The window of audio allows a queue of audioQueueTime, which exceeds that of a weak link's video.
-	audioQueueTime = 400 * time.Millisecond
-	// A video frame that would be late at optimisticRateRatio times the link's rate only probes the
-	// link, with one chunk in each probeInterval.
-	optimisticRateRatio = 1.5
-	probeInterval       = 3 * time.Second
 )
 
 // audioSelector is a subscriber's position in the audio track. A viewer's audio precedes its video, also between the
@@ -72,7 +58,7 @@ func (s *Subscriber) followsVideo(now time.Duration, frame, video *ring.Frame) b
 	isCached := max(s.cursor.Epoch, s.cursor.Audio.Epoch) == 0 && video.CaptureTime < s.startTime
 	// A fast viewer is owed every frame, so its backlog leaves in the order of the deadlines.
 	isBacklog := s.mayBeFast() && !s.isJoining() &&
-		now-frame.CaptureTime > maxLiveAudioAge && frame.CaptureTime > video.CaptureTime
+		now-frame.CaptureTime > s.tuning.KeepUpLag && frame.CaptureTime > video.CaptureTime
 	return frame.Epoch > video.Epoch || isCached || isBacklog
 }
 
@@ -85,8 +71,8 @@ func (s *Subscriber) precedesJoin(now time.Duration, frame *ring.Frame) bool {
 	case s.cursor.Epoch > 0:
 		return s.cursor.Audio.Epoch == 0 && frame.Timestamp < s.audio.firstPicture.Timestamp.Duration()
 	}
-	isFirst := s.link.sentBytes == 0 && s.state != stateReduced || s.cursor.Audio.Epoch == 0
-	return isFirst && (frame.CaptureTime < s.startTime || now-frame.AppendTime > maxLiveAudioAge)
+	isFirst := s.link.SentBytes == 0 && s.state != stateReduced || s.cursor.Audio.Epoch == 0
+	return isFirst && (frame.CaptureTime < s.startTime || now-frame.AppendTime > s.tuning.KeepUpLag)
 }
 
 // isAudioLate drops a viewer's frame without waiting for its expiry, at which the next one would be late too.
@@ -101,8 +87,8 @@ func (s *Subscriber) awaitsAck(now time.Duration, frame *ring.Frame) bool {
 		return !s.hasWindow(now, false)
 	}
 	link := &s.link
-	window := max(s.getWindow(true), link.rate*(link.getResponseTime()+audioQueueTime).Seconds())
-	return link.countBytesInFlight() > 0 &&
+	window := max(s.getWindow(true), link.Rate*(link.GetResponseTime()+s.tuning.AudioQueueTime).Seconds())
+	return link.CountBytesInFlight() > 0 &&
 		(s.mustDrain(now) || s.followsProbe() ||
 			float64(s.countQueuedBytes()) >= window || s.mayBeFast() && !s.arrivesInTime(now, frame))
 }
@@ -110,23 +96,23 @@ func (s *Subscriber) awaitsAck(now time.Duration, frame *ring.Frame) bool {
 // followsProbe reports whether audio would queue behind video that may take an unmeasured link any time.
 func (s *Subscriber) followsProbe() bool {
 	link := &s.link
-	isRateUnknown := s.state != stateFull && (!link.hasRateSample() || link.isRateOutdated())
-	return isRateUnknown && link.hasVideoInFlight() && link.countBytesInFlight() > minWindow/2
+	isRateUnknown := s.state != stateFull && (!link.HasRateSample() || link.IsRateOutdated())
+	return isRateUnknown && link.HasVideoInFlight() && link.CountBytesInFlight() > estimator.MinFlightSize/2
 }
 
 // mayOvertakeAudio reports whether video may leave while audio waits, because only video can correct the rate.
 func (s *Subscriber) mayOvertakeAudio() bool {
-	return !s.relay && (s.followsProbe() || s.mayBeFast() && !s.link.hasVideoInFlight())
+	return !s.relay && (s.followsProbe() || s.mayBeFast() && !s.link.HasVideoInFlight())
 }
 
 // sendAudioFrame sends frame, unless it has to wait. hasVideo says whether a video chunk could follow it.
 func (s *Subscriber) sendAudioFrame(now time.Duration, frame *ring.Frame, hasVideo bool) (send Send, ok bool) {
-	previousTime := s.link.log.lastSendTime
+	previousTime := s.link.GetLastSendTime()
 	switch {
 	case s.awaitsAck(now, frame):
 		s.audio.wakeTime = s.getExpiryTime(frame)
 		return Send{}, false
-	case !hasVideo && !s.relay && s.link.sentBytes > 0 && previousTime != now && now < previousTime+maxAudioHold:
+	case !hasVideo && !s.relay && s.link.SentBytes > 0 && previousTime != now && now < previousTime+maxAudioHold:
 		s.audio.wakeTime = previousTime + maxAudioHold
 		return Send{}, false
 	}
@@ -137,8 +123,8 @@ func (s *Subscriber) sendAudioFrame(now time.Duration, frame *ring.Frame, hasVid
 // onlyDelaysAudio reports whether the next chunk of a video frame would neither yield a picture nor a needed rate sample.
 func (s *Subscriber) onlyDelaysAudio(now time.Duration, frame *ring.Frame) bool {
 	link := &s.link
-	if s.audio.byteRate == 0 || s.relay || s.mayBeFast() || now-link.sampleTime > probeInterval && !link.hasVideoInFlight() {
+	if s.audio.byteRate == 0 || s.relay || s.mayBeFast() || now-link.SampleTime > s.tuning.ProbeInterval && !link.HasVideoInFlight() {
 		return false
 	}
-	return now+divideByRate(s.countRemainingBytes(frame), optimisticRateRatio*link.rate) > s.getExpiryTime(frame)
+	return now+estimator.DivideByRate(s.countRemainingBytes(frame), s.tuning.OptimisticRateRatio*link.Rate) > s.getExpiryTime(frame)
 }

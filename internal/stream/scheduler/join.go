@@ -3,20 +3,12 @@ package scheduler
 import (
 	"time"
 
+	"tuvalo.example/spectator/internal/stream/estimator"
 	"tuvalo.example/spectator/internal/stream/ring"
 )
 
 // A joiner is owed every frame after its first, even if its relay fails at once. An epoch's first
 // keyframe is itself owed to the viewers that waited for it, so these rules spare it.
-// journal/joiner-failover.md has the measurements behind the constants.
-const (
-	// A keyframe that is captured warmUpRoundTrips after a join finds the connection and its standby warm.
-	warmUpRoundTrips = 3
-	// A relay that skips frames is starved, and a joiner leaves it within moveTime if there is a better one.
-	moveTime = time.Second
-	// holeLookback frames before a keyframe include a T1 frame, which a starved relay lacks.
-	holeLookback = 2
-)
 
 // precedesWarmUp reports whether a joiner's keyframe is cached, or so early that a failover
 // would find the standby cold.
@@ -24,13 +16,13 @@ func (s *Subscriber) precedesWarmUp(keyframe *ring.Frame) bool {
 	if keyframe.Sequence == 1 {
 		return keyframe.CaptureTime < s.startTime
 	}
-	return keyframe.CaptureTime < s.startTime+warmUpRoundTrips*s.link.roundTrip
+	return keyframe.CaptureTime < s.startTime+estimator.ScaleDuration(s.link.RoundTrip, s.tuning.WarmUpRoundTrips)
 }
 
 // getBackfillTime returns how long TCP's slow start takes for the stream from frame on, if that is a child
 // relay's first, and otherwise 0. Frames that expire meanwhile only delay the others (journal/site-loss.md).
 func (s *Subscriber) getBackfillTime(now time.Duration, frame *ring.Frame) time.Duration {
-	if !s.relay || s.link.sentBytes > 0 {
+	if !s.relay || s.link.SentBytes > 0 {
 		return 0
 	}
 	return s.transport.getSlowStartTime(int(s.streamRate * (now - frame.CaptureTime).Seconds()))
@@ -38,7 +30,7 @@ func (s *Subscriber) getBackfillTime(now time.Duration, frame *ring.Frame) time.
 
 // isNextToHole reports whether a new joiner's keyframe belongs to a GOP that the ring holds only in part.
 func (s *Subscriber) isNextToHole(snapshot *ring.Snapshot, keyframe *ring.Frame) bool {
-	if keyframe.Sequence == 1 || keyframe.CaptureTime >= s.startTime+moveTime {
+	if keyframe.Sequence == 1 || keyframe.CaptureTime >= s.startTime+s.tuning.MoveTime {
 		return false
 	}
 	start := max(s.index-holeLookback, snapshot.FirstIndex)
@@ -54,7 +46,7 @@ func (s *Subscriber) AwaitPing() { s.awaitsPing = true }
 func (s *Subscriber) HandlePing(now time.Duration) {
 	if s.awaitsPing {
 		s.awaitsPing = false
-		s.link.setHandshakeRoundTrip(now - s.startTime)
+		s.link.SetHandshakeRoundTrip(now - s.startTime)
 	}
 }
 

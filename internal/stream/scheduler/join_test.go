@@ -27,8 +27,8 @@ func TestOnlyTheFirstPingIsTheHandshakeRoundTrip(t *testing.T) {
 	f.AwaitPing()
 	f.HandlePing(80 * millisecond)
 	f.HandlePing(330 * millisecond)
-	if f.link.roundTrip != 80*millisecond {
-		t.Errorf("the round trip is %v; expected 80ms", f.link.roundTrip)
+	if f.link.RoundTrip != 80*millisecond {
+		t.Errorf("the round trip is %v; expected 80ms", f.link.RoundTrip)
 	}
 	f.now = 330 * millisecond
 	f.appendFrames("K", 0)

@@ -81,7 +81,7 @@ func TestNoT2FrameFollowsAPictureThatTheViewerMayHaveDiscarded(t *testing.T) {
 			if send.Complete {
 				sequences = append(sequences, send.Frame.Sequence)
 			}
-			if err := subscriber.HandleAck(now, protocol.Ack{ByteCount: subscriber.link.sentBytes}); err != nil {
+			if err := subscriber.HandleAck(now, protocol.Ack{ByteCount: subscriber.link.SentBytes}); err != nil {
 				t.Fatal(err)
 			}
 		}

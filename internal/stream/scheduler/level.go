@@ -3,6 +3,7 @@ package scheduler
 import (
 	"time"
 
+	"tuvalo.example/spectator/internal/stream/estimator"
 	"tuvalo.example/spectator/internal/stream/ring"
 	"tuvalo.example/spectator/protocol"
 )
@@ -34,15 +35,18 @@ func (h *deliveryHistory) recordShed(now time.Duration, frame *ring.Frame) {
 }
 
 // updateLevel returns the level that follows current. It leaves LevelFull without waiting for the window's end.
-func (h *deliveryHistory) updateLevel(now time.Duration, current protocol.DeliveryLevel, link *estimator, audioRate float64) protocol.DeliveryLevel {
+// A keyframe needs delay in addition to its transfer at videoRate.
+func (h *deliveryHistory) updateLevel(
+	now time.Duration, current protocol.DeliveryLevel, delay time.Duration, videoRate float64,
+) protocol.DeliveryLevel {
 	if now-h.windowStart >= levelWindow || current == protocol.LevelFull && h.shed != (frameCounts{}) {
-		current = h.computeLevel(current, link.roundTrip, max(link.rate-audioRate, minByteRate))
+		current = h.computeLevel(current, delay, videoRate)
 		h.sent, h.shed, h.windowStart = frameCounts{}, frameCounts{}, now
 	}
 	return current
 }
 
-func (h *deliveryHistory) computeLevel(current protocol.DeliveryLevel, roundTrip time.Duration, videoRate float64) protocol.DeliveryLevel {
+func (h *deliveryHistory) computeLevel(current protocol.DeliveryLevel, delay time.Duration, videoRate float64) protocol.DeliveryLevel {
 	shedKeyframe, sentNothing := h.shed[protocol.Keyframe] > 0, h.sent == frameCounts{}
 	keptBaseLayer := !shedKeyframe && h.shed[protocol.T0] == 0
 	switch {
@@ -58,7 +62,7 @@ func (h *deliveryHistory) computeLevel(current protocol.DeliveryLevel, roundTrip
 		return current // the window lies in the tail of a long GOP
 	case !shedKeyframe:
 		return protocol.LevelKeyframes
-	case sentNothing && roundTrip+divideByRate(h.keyframeBytes, videoRate)+maxSlack > protocol.MaxFrameAge:
+	case sentNothing && delay+estimator.DivideByRate(h.keyframeBytes, videoRate) > protocol.MaxFrameAge:
 		return protocol.LevelTooSlow
 	}
 	return protocol.LevelSomeKeyframes

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tuvalo.example/spectator/internal/stream/estimator"
 	"tuvalo.example/spectator/internal/testing/bench/link"
 	"tuvalo.example/spectator/internal/testing/tcplink"
 	"tuvalo.example/spectator/protocol"
@@ -150,7 +151,7 @@ func TestFalsePreviousRateGetsAtMostTwoSecondsWithoutAnAck(t *testing.T) {
 			_, ok = f.Next(f.now, f.ring.Snapshot())
 		}
 	}
-	if sent := divideByRate(int(f.link.sentBytes), f.ring.Snapshot().ByteRate); sent == 0 || sent > protocol.MaxFrameAge {
+	if sent := estimator.DivideByRate(int(f.link.SentBytes), f.ring.Snapshot().ByteRate); sent == 0 || sent > protocol.MaxFrameAge {
 		t.Errorf("sent %v of the stream; expected some, and at most %v", sent, protocol.MaxFrameAge)
 	}
 }
@@ -196,7 +197,7 @@ func TestResumerCatchesUpWithAStreamOfOnlyKeyframes(t *testing.T) {
 					sentCount++
 				}
 			}
-			ack := protocol.Ack{ByteCount: f.link.sentBytes, ReceiveTime: f.now + millisecond}
+			ack := protocol.Ack{ByteCount: f.link.SentBytes, ReceiveTime: f.now + millisecond}
 			if err := f.HandleAck(ack.ReceiveTime, ack); err != nil {
 				t.Fatal(err)
 			}

@@ -5,18 +5,17 @@
 package scheduler
 
 import (
+	"cmp"
 	"math"
 	"time"
 
+	"tuvalo.example/spectator/internal/stream/estimator"
 	"tuvalo.example/spectator/internal/stream/ring"
 	"tuvalo.example/spectator/protocol"
 )
 
 // Never is the wake time of a subscriber that needs no timer.
 const Never time.Duration = math.MaxInt64
-
-// distantPast precedes every clock reading, and can be subtracted from one.
-const distantPast time.Duration = math.MinInt64 / 4
 
 // Options describes a subscription.
 type Options struct {
@@ -37,6 +36,8 @@ type Options struct {
 	HandshakeRoundTrip time.Duration
 	// Drops, if not nil, is incremented by Next for each dropped frame.
 	Drops *DropCounts
+	// Parameters is nil except in experiments.
+	Parameters *Parameters
 }
 
 // Send is one chunk. The driver must write all of Data, in order, or close the
@@ -92,12 +93,13 @@ type Subscriber struct {
 	startTime     time.Duration
 	writeInterval time.Duration
 	audio         audioSelector
-	link          estimator
+	link          estimator.Link
+	tuning        *Parameters
 	transport     transportEstimate
 
 	// delivery is what the subscriber was last told.
 	delivery protocol.Delivery
-	// meanRate smooths link.rate for reports.
+	// meanRate smooths link.Rate for reports.
 	meanRate float64
 	history  deliveryHistory
 	drops    *DropCounts
@@ -106,14 +108,16 @@ type Subscriber struct {
 
 // Init starts a connection. Send InitialAckInterval in its Accept message.
 func (s *Subscriber) Init(now time.Duration, options Options) {
+	tuning := cmp.Or(options.Parameters, &DefaultParameters)
 	*s = Subscriber{
-		relay: options.Relay, baseOnly: options.BaseLayerOnly, excludesT2: options.ExcludesT2, drops: options.Drops, writeInterval: options.WriteInterval,
+		relay: options.Relay, baseOnly: options.BaseLayerOnly, excludesT2: options.ExcludesT2,
+		drops: options.Drops, writeInterval: options.WriteInterval,
 		delivery:  protocol.Delivery{Level: protocol.LevelFull, AckIntervalMillis: int(InitialAckInterval.Milliseconds())},
-		history:   deliveryHistory{windowStart: now, shedTime: distantPast},
-		transport: transportEstimate{overflowTime: distantPast, restartTime: distantPast},
+		history:   deliveryHistory{windowStart: now, shedTime: estimator.DistantPast},
+		transport: transportEstimate{overflowTime: estimator.DistantPast, restartTime: estimator.DistantPast},
 		audio:     audioSelector{isEnabled: options.Audio},
 		events:    eventSelector{isEnabled: options.Events},
-		link:      newEstimator(options.HandshakeRoundTrip),
+		link:      estimator.NewLink(&tuning.Link, options.HandshakeRoundTrip), tuning: tuning,
 	}
 	s.Resume(now, options.Cursor)
 }
@@ -124,16 +128,16 @@ func (s *Subscriber) SetBaseLayerOnly(baseOnly bool) { s.baseOnly = baseOnly }
 // Resume restarts delivery after cursor and keeps the link's estimates. To pause
 // a subscriber, stop calling Next but keep calling HandleAck.
 func (s *Subscriber) Resume(now time.Duration, cursor protocol.Cursor) {
-	if cursor.Audio.Compare(s.cursor.Audio.FrameID) < 0 && s.link.sentBytes > 0 {
+	if cursor.Audio.Compare(s.cursor.Audio.FrameID) < 0 && s.link.SentBytes > 0 {
 		cursor.Audio = s.cursor.Audio // the later frames were already sent
 	}
-	if cursor.Event.Compare(s.cursor.Event) < 0 && s.link.sentBytes > 0 {
+	if cursor.Event.Compare(s.cursor.Event) < 0 && s.link.SentBytes > 0 {
 		cursor.Event = s.cursor.Event
 	}
 	s.cursor.Event, s.events = cursor.Event, eventSelector{isEnabled: s.events.isEnabled}
 	s.cursor.Audio, s.audio.index, s.audio.wakeTime = cursor.Audio, 0, Never
 	s.audio.firstPicture = protocol.Cursor{}
-	if cursor.Compare(s.cursor.FrameID) >= 0 || s.link.sentBytes == 0 {
+	if cursor.Compare(s.cursor.FrameID) >= 0 || s.link.SentBytes == 0 {
 		s.cursor = cursor
 	} else if cursor.Epoch != s.cursor.Epoch || cursor.BaseSequence != s.cursor.BaseSequence {
 		// Frames after cursor were already sent. They must not be sent twice, and
@@ -149,12 +153,12 @@ func (s *Subscriber) Resume(now time.Duration, cursor protocol.Cursor) {
 // error if ack.ByteCount decreases or exceeds the bytes sent.
 func (s *Subscriber) HandleAck(now time.Duration, ack protocol.Ack) error {
 	link := &s.link
-	if ack.ByteCount > link.sentBytes || ack.ByteCount < link.ackedBytes {
+	if ack.ByteCount > link.SentBytes || ack.ByteCount < link.AckedBytes {
 		return protocol.Errorf(protocol.CodeBadAck, "acknowledgement has byte_count %d; expected %d (already acknowledged) to %d (sent)",
-			ack.ByteCount, link.ackedBytes, link.sentBytes)
+			ack.ByteCount, link.AckedBytes, link.SentBytes)
 	}
-	if s.awaitsPing = false; ack.ByteCount > link.ackedBytes {
-		if flightTime, isRateSample := link.addSample(now, ack, s.streamRate, s.audio.byteRate); isRateSample {
+	if s.awaitsPing = false; ack.ByteCount > link.AckedBytes {
+		if flightTime, isRateSample := link.AddSample(now, ack, s.streamRate, s.audio.byteRate); isRateSample {
 			s.updateSlowTime(flightTime)
 		}
 	}
@@ -206,7 +210,7 @@ func (s *Subscriber) sendChunk(now time.Duration, frame *ring.Frame, chunkIndex 
 		send.NeedsDeadline = s.needsDeadline(now, frame)
 		s.cursor.Advance(&frame.FrameHeader)
 	}
-	s.link.recordSend(now, messageBytes, frame.Kind.IsVideo())
+	s.link.RecordSend(now, messageBytes, frame.Kind.IsVideo())
 	if frame.Epoch != s.configEpoch {
 		send.Config, s.configEpoch = frame.Config, frame.Epoch
 	}
@@ -235,5 +239,5 @@ func hasPassed(index int64, track *ring.Track) bool {
 // WaitsForAck reports whether a new frame needs no call of Next, because an acknowledgement is
 // expected within the time that the link's queue hides. That saves a third of a weak viewer's runs.
 func (s *Subscriber) WaitsForAck() bool {
-	return s.state == stateReduced && !s.relay && s.link.countBytesInFlight() > 0 && !s.transport.isLossy()
+	return s.state == stateReduced && !s.relay && s.link.CountBytesInFlight() > 0 && !s.transport.isLossy()
 }

@@ -55,7 +55,7 @@ func (f *fixture) appendFrames(kinds string, age time.Duration) {
 }
 
 func (f *fixture) acknowledgeAll() {
-	if err := f.HandleAck(f.now, protocol.Ack{ByteCount: f.link.sentBytes, ReceiveTime: f.now}); err != nil {
+	if err := f.HandleAck(f.now, protocol.Ack{ByteCount: f.link.SentBytes, ReceiveTime: f.now}); err != nil {
 		panic(err)
 	}
 }
@@ -153,7 +153,7 @@ func TestFalseByteCountsAreRefused(t *testing.T) {
 	f := newFixture(Options{})
 	f.appendFrames("K", 0)
 	f.requireDelivery(t, "config 1", "1.1")
-	for _, byteCount := range []uint64{f.link.sentBytes + 1, f.link.sentBytes - 1, 1 << 63} {
+	for _, byteCount := range []uint64{f.link.SentBytes + 1, f.link.SentBytes - 1, 1 << 63} {
 		testenv.RequireCode(t, f.HandleAck(f.now, protocol.Ack{ByteCount: byteCount}), protocol.CodeBadAck)
 	}
 }
@@ -179,7 +179,7 @@ func TestFalseAckTimesBreakNeitherDecodabilityNorTheDriver(t *testing.T) {
 			}
 			f.now += time.Duration(rapid.IntRange(0, 300).Draw(t, "delay")) * millisecond
 			if err := f.HandleAck(f.now, protocol.Ack{
-				ByteCount:   rapid.Uint64Range(f.link.ackedBytes, f.link.sentBytes).Draw(t, "byteCount"),
+				ByteCount:   rapid.Uint64Range(f.link.AckedBytes, f.link.SentBytes).Draw(t, "byteCount"),
 				ReceiveTime: time.Duration(times.Draw(t, "receiveTime")), Delay: time.Duration(times.Draw(t, "ackDelay")),
 			}); err != nil {
 				t.Fatal(err)
@@ -197,9 +197,9 @@ func TestClockDriftIsNotTakenForAQueue(t *testing.T) {
 			f.appendFrames("0", 0)
 			send, _ := f.Next(f.now, f.ring.Snapshot())
 			f.now += millisecond
-			testenv.RequireNoError(t, f.HandleAck(f.now, protocol.Ack{ByteCount: f.link.sentBytes, ReceiveTime: f.now + f.now/driftDivisor}))
-			if f.now += time.Second; !send.Complete || f.link.rate < 1e6 {
-				t.Fatalf("drift 1/%d at %v: complete = %v, rate %.0f bytes/s", driftDivisor, f.now, send.Complete, f.link.rate)
+			testenv.RequireNoError(t, f.HandleAck(f.now, protocol.Ack{ByteCount: f.link.SentBytes, ReceiveTime: f.now + f.now/driftDivisor}))
+			if f.now += time.Second; !send.Complete || f.link.Rate < 1e6 {
+				t.Fatalf("drift 1/%d at %v: complete = %v, rate %.0f bytes/s", driftDivisor, f.now, send.Complete, f.link.Rate)
 			}
 		}
 	}
@@ -217,7 +217,7 @@ func newFrameLoop(t testing.TB, stream *recordedStream, viewerCount int) (serveF
 		if callCount++; frameIndex == 0 {
 			s.Init(now, Options{})
 		} else if frameIndex < framesPerAck || frameIndex%framesPerAck == 0 {
-			ack := protocol.Ack{ByteCount: s.link.sentBytes, ReceiveTime: now - frameInterval + 10*millisecond, Delay: 20 * millisecond}
+			ack := protocol.Ack{ByteCount: s.link.SentBytes, ReceiveTime: now - frameInterval + 10*millisecond, Delay: 20 * millisecond}
 			if s.HandleAck(now, ack) != nil || s.PollStatus(now, snapshot).Struggling {
 				t.Fatal("the acknowledgement was refused, or the viewer is struggling")
 			}
@@ -259,7 +259,7 @@ func TestOneFastBurstDoesNotReleaseTheWholeBacklog(t *testing.T) {
 			_, ok = f.Next(f.now, f.ring.Snapshot())
 		}
 		f.now += millisecond
-		testenv.RequireNoError(t, f.HandleAck(f.now, protocol.Ack{ByteCount: f.link.ackedBytes + 9038, ReceiveTime: f.now}))
+		testenv.RequireNoError(t, f.HandleAck(f.now, protocol.Ack{ByteCount: f.link.AckedBytes + 9038, ReceiveTime: f.now}))
 	}
 	if sentCount := f.cursor.Sequence - 1; sentCount < 6 || sentCount > 12 {
 		t.Errorf("sent %d of 58 frames after 2 were acknowledged; expected 6 to 12", sentCount)

@@ -3,23 +3,9 @@ package scheduler
 import (
 	"time"
 
+	"tuvalo.example/spectator/internal/stream/estimator"
 	"tuvalo.example/spectator/internal/stream/ring"
 	"tuvalo.example/spectator/protocol"
-)
-
-// journal/scheduler-rewrite.md has the measurements behind these constants.
-const (
-	// A reduced link gets a T1 frame if its lag plus the frame's cost is below t1Budget. A frame
-	// of mean size costs t1Cost at the stream's rate, and others in proportion to their transfer time.
-	t1Budget = 930 * time.Millisecond
-	t1Cost   = 500 * time.Millisecond
-	// No T1 frame is shed at a lag below minT1Lag, which an error of the round trip can explain.
-	minT1Lag = 100 * time.Millisecond
-	// A reduced link that lags by at most maxTailLag finishes its GOP.
-	maxTailLag = 400 * time.Millisecond
-	// minOmissionGain is the link time that omitting a keyframe must gain, because
-	// the next keyframe then cannot be omitted.
-	minOmissionGain = 250 * time.Millisecond
 )
 
 func (s *Subscriber) isJoining() bool { return !s.relay && s.cursor.BaseSequence == 0 }
@@ -36,7 +22,7 @@ func (s *Subscriber) updateStreamRate(snapshot *ring.Snapshot) {
 	if s.audio.isEnabled {
 		s.audio.byteRate = snapshot.AudioByteRate
 	}
-	if s.streamRate = snapshot.ByteRate + s.audio.byteRate; s.link.videoEndOffset == 0 && !s.link.hasRateSample() {
+	if s.streamRate = snapshot.ByteRate + s.audio.byteRate; !s.link.HasSentVideo() && !s.link.HasRateSample() {
 		s.assumeInitialState()
 	}
 }
@@ -90,38 +76,38 @@ func (s *Subscriber) findDropReason(now time.Duration, snapshot *ring.Snapshot, 
 // old GOP only if that yields more T0 frames before the following keyframe is due.
 func (s *Subscriber) shouldSkipToKeyframe(now time.Duration, snapshot *ring.Snapshot, frame *ring.Frame) bool {
 	switch {
-	case s.link.hasRateSample() && !s.arrivesInTime(now, frame):
+	case s.link.HasRateSample() && !s.arrivesInTime(now, frame):
 		return true
 	case s.chunkIndex > 0 || s.isJoining():
 		return s.chunkIndex == 0
-	case s.getLag(now, frame) <= maxTailLag:
+	case s.getLag(now, frame) <= s.tuning.MaxTailLag:
 		return false
 	}
 	keyframe, start := snapshot.GetFrame(snapshot.KeyframeIndex), now+s.getQueueTime(now)
 	// The link time that each choice spends on T0 frames.
-	oldTime := divideByRate(int(keyframe.T0Offset-frame.T0Offset), s.link.rate)
-	newTime := keyframe.AppendTime + snapshot.KeyframeInterval - start - divideByRate(keyframe.MessageBytes, s.link.rate)
+	oldTime := estimator.DivideByRate(int(keyframe.T0Offset-frame.T0Offset), s.link.Rate)
+	newTime := keyframe.AppendTime + snapshot.KeyframeInterval - start - estimator.DivideByRate(keyframe.MessageBytes, s.link.Rate)
 	margin, _ := s.getMargin(now, frame)
 	slack := s.getExpiryTime(frame) - margin - start
 	if addedLag := oldTime - (keyframe.CaptureTime - frame.CaptureTime); addedLag > max(slack, 0) {
-		oldTime = scaleDuration(oldTime, float64(slack)/float64(addedLag))
+		oldTime = estimator.ScaleDuration(oldTime, float64(slack)/float64(addedLag))
 	}
-	return frame.Kind == protocol.Keyframe || oldTime < newTime+minOmissionGain
+	return frame.Kind == protocol.Keyframe || oldTime < newTime+s.tuning.MinOmissionGain
 }
 
 // isKeyframeDue reports whether a lagging link stays busy until the next periodic keyframe, which more bytes would delay.
 func (s *Subscriber) isKeyframeDue(now time.Duration, snapshot *ring.Snapshot) bool {
 	untilKeyframe := snapshot.Keyframe.CaptureTime + snapshot.KeyframeInterval - snapshot.Frames[len(snapshot.Frames)-1].CaptureTime
-	return s.state == stateReduced && s.lag > maxTailLag &&
+	return s.state == stateReduced && s.lag > s.tuning.MaxTailLag &&
 		0 < untilKeyframe && untilKeyframe < s.getQueueTime(now)
 }
 
 func (s *Subscriber) shouldShedT1(now time.Duration, snapshot *ring.Snapshot, frame *ring.Frame) bool {
-	cost := time.Duration(float64(t1Cost) * float64(frame.MessageBytes) / snapshot.MeanT1Bytes * s.streamRate / s.link.rate)
+	cost := time.Duration(float64(s.tuning.T1Cost) * float64(frame.MessageBytes) / snapshot.MeanT1Bytes * s.streamRate / s.link.Rate)
 	if frame.Kind == protocol.T2 {
 		cost *= 2 // T1 frames go first, because they halve the gaps evenly
 	}
-	return s.chunkIndex == 0 && s.getLag(now, frame) > max(t1Budget-cost, minT1Lag) || !s.arrivesInTime(now, frame)
+	return s.chunkIndex == 0 && s.getLag(now, frame) > max(s.tuning.T1Budget-cost, estimator.MinQueueDelay) || !s.arrivesInTime(now, frame)
 }
 
 func (s *Subscriber) recordDrop(now time.Duration, frame *ring.Frame, reason DropReason) {

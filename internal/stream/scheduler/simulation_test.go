@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"tuvalo.example/spectator/internal/stream/estimator"
 	"tuvalo.example/spectator/internal/stream/ring"
 	"tuvalo.example/spectator/internal/testing/bench/link"
 	"tuvalo.example/spectator/internal/testing/tcplink"
@@ -162,6 +163,7 @@ func roundUp(instant, period time.Duration) time.Duration {
 // runConnection returns end, or the earlier time at which the driver reset the connection.
 func (s *simulation) runConnection(now, end time.Duration) time.Duration {
 	options := s.options
+	options.Parameters = &simulatedParameters
 	options.Cursor, options.Drops, options.Audio = s.cursor, &s.drops, s.stream.audioKbps > 0
 	options.HandshakeRoundTrip = cmp.Or(options.HandshakeRoundTrip, s.drawHandshakeRoundTrip(now))
 	s.subscriber.Init(now, options)
@@ -172,7 +174,7 @@ func (s *simulation) runConnection(now, end time.Duration) time.Duration {
 	s.wakeTime, s.statusTime = now, now+statusInterval
 	s.closeTime = Never
 	s.traceConnection(now)
-	s.ackTime, s.firstAckTime, s.lastAckTime, s.viewerAckSpacing = Never, Never, distantPast, InitialAckInterval
+	s.ackTime, s.firstAckTime, s.lastAckTime, s.viewerAckSpacing = Never, Never, estimator.DistantPast, InitialAckInterval
 	for s.err == nil {
 		serverTime := min(s.getDriverWakeTime(), s.getAckReadTime())
 		serverTime = deferPast(roundUp(max(serverTime, now), s.driverTick), s.driverPauses)

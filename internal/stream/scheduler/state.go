@@ -3,6 +3,7 @@ package scheduler
 import (
 	"time"
 
+	"tuvalo.example/spectator/internal/stream/estimator"
 	"tuvalo.example/spectator/internal/stream/ring"
 )
 
@@ -24,35 +25,10 @@ const (
 	stateReduced
 )
 
-const (
-	// No decision distinguishes rates above ampleRateRatio of the stream's.
-	ampleRateRatio = 4.0
-	// fastRateRatio is the least ratio of link rate to stream rate at which a viewer is promised every frame.
-	fastRateRatio = 1.5
-	// An unknown link is assumed to have initialRateRatio of the stream's rate.
-	initialRateRatio = 0.3
-	// A link is measured once it has acknowledged measuredTime of the stream, or more if its rate ratio is below 2.
-	measuredTime = time.Second
-	// No token bucket holds maxBurstTime of the stream.
-	maxBurstTime = 2 * time.Second
-	// A link that keeps up delivers at the stream's rate, whatever its own. So a low
-	// rate is evidence only at a lag above keepUpLag.
-	keepUpLag = 300 * time.Millisecond
-
-	// A fast link can be slow for minSlowTime without losing a frame, and for
-	// slowStartRoundTrips more while TCP finds its rate.
-	minSlowTime         = 1800 * time.Millisecond
-	slowStartRoundTrips = 4
-	// maxSlowTime keeps a link reduced through the good phases of a phone's link.
-	maxSlowTime = 8 * time.Second
-	// A child relay loses no frame before relayReducedLag, so that it can first move its viewers.
-	relayReducedLag = 1500 * time.Millisecond
-)
-
 // SetPreviousRate takes the LinkKbps of a Subscribe or Resume message. It has no effect on a
 // child relay or once the connection has sent a chunk. A false value affects only its sender.
 func (s *Subscriber) SetPreviousRate(rateKbps int) {
-	if !s.relay && s.link.sentBytes == 0 {
+	if !s.relay && s.link.SentBytes == 0 {
 		s.delivery.LinkKbps = max(rateKbps, 0)
 	}
 }
@@ -60,27 +36,29 @@ func (s *Subscriber) SetPreviousRate(rateKbps int) {
 // assumeInitialState sets the state and the rate of a link that has been sent nothing.
 func (s *Subscriber) assumeInitialState() {
 	link, previousRate := &s.link, float64(s.delivery.LinkKbps)*ring.BytesPerKilobit
+	var byteRate float64
 	switch {
 	case s.relay:
-		s.state, link.rate = stateFull, ampleRateRatio*s.streamRate
+		s.state, byteRate = stateFull, ampleRateRatio*s.streamRate
 	case previousRate > s.streamRate && !s.isJoining() && !s.referenceLost:
-		s.state, link.rate = stateFull, min(max(previousRate, fastRateRatio*s.streamRate), ampleRateRatio*s.streamRate)
+		s.state, byteRate = stateFull, min(max(previousRate, fastRateRatio*s.streamRate), ampleRateRatio*s.streamRate)
 	case 0 < previousRate && previousRate < s.streamRate:
-		s.state, link.rate, s.slowTime = stateReduced, max(previousRate, minByteRate), maxSlowTime
+		s.state, byteRate, s.slowTime = stateReduced, max(previousRate, estimator.MinByteRate), s.tuning.MaxSlowTime
 	default:
-		s.state, link.rate = stateProbing, initialRateRatio*s.streamRate+s.audio.byteRate
+		s.state, byteRate = stateProbing, estimator.InitialRateRatio*s.streamRate+s.audio.byteRate
 	}
+	link.AssumeRate(byteRate)
 }
 
-func (s *Subscriber) getRateRatio() float64 { return min(s.link.rate/s.streamRate, ampleRateRatio) }
+func (s *Subscriber) getRateRatio() float64 { return min(s.link.Rate/s.streamRate, ampleRateRatio) }
 
 func (s *Subscriber) isMeasured() bool {
-	return float64(s.link.ackedBytes)*min(s.getRateRatio()/2, 1) > s.streamRate*measuredTime.Seconds()
+	return float64(s.link.AckedBytes)*min(s.getRateRatio()/2, 1) > s.streamRate*s.tuning.MeasuredTime.Seconds()
 }
 
 // hasOutlastedBurst reports whether the link has carried more than a token bucket passes at any speed.
 func (s *Subscriber) hasOutlastedBurst() bool {
-	return float64(s.link.ackedBytes) > s.streamRate*maxBurstTime.Seconds()
+	return float64(s.link.AckedBytes) > s.streamRate*s.tuning.MaxBurstTime.Seconds()
 }
 
 // mayBeFast reports whether the link has not been slow for longer than a fast viewer's stall.
@@ -91,18 +69,18 @@ func (s *Subscriber) mayBeFast() bool {
 // IsFull reports whether the link is taken to carry the whole stream.
 func (s *Subscriber) IsFull() bool { return s.state == stateFull }
 
-func (s *Subscriber) isSlow() bool { return s.link.rate < s.streamRate }
+func (s *Subscriber) isSlow() bool { return s.link.Rate < s.streamRate }
 
 // updateSlowTime takes the time for which a new sample's bytes were awaited.
 func (s *Subscriber) updateSlowTime(elapsed time.Duration) {
-	if s.isSlow() && (s.state == stateReduced || s.lag > keepUpLag) {
-		if s.slowTime = min(s.slowTime+elapsed, maxSlowTime); s.state == stateFull && s.slowTime > maxStallTime && !s.relay {
+	if s.isSlow() && (s.state == stateReduced || s.lag > s.tuning.KeepUpLag) {
+		if s.slowTime = min(s.slowTime+elapsed, s.tuning.MaxSlowTime); s.state == stateFull && s.slowTime > maxStallTime && !s.relay {
 			s.state = stateProbing
 		}
 		return
 	}
-	s.slowTime = max(s.slowTime-scaleDuration(elapsed, s.link.rate/s.streamRate), 0)
-	if s.slowTime == 0 && s.isMeasured() && !s.isJoining() && s.lag < keepUpLag {
+	s.slowTime = max(s.slowTime-estimator.ScaleDuration(elapsed, s.link.Rate/s.streamRate), 0)
+	if s.slowTime == 0 && s.isMeasured() && !s.isJoining() && s.lag < s.tuning.KeepUpLag {
 		s.state = stateFull
 	}
 }
@@ -110,12 +88,12 @@ func (s *Subscriber) updateSlowTime(elapsed time.Duration) {
 // checkLag reduces a slow link. frame is the next one to send.
 func (s *Subscriber) checkLag(now time.Duration, frame *ring.Frame) {
 	s.lag = s.getLag(now, frame)
-	slowTimeLimit := minSlowTime + slowStartRoundTrips*s.link.roundTrip
+	slowTimeLimit := s.tuning.MinSlowTime + estimator.ScaleDuration(s.link.RoundTrip, s.tuning.SlowStartRoundTrips)
 	if s.started && s.referenceLost && !s.relay {
-		slowTimeLimit = minSlowTime / 2 // the viewer is no longer owed every frame
+		slowTimeLimit = s.tuning.MinSlowTime / 2 // the viewer is no longer owed every frame
 	}
-	if s.slowTime >= slowTimeLimit && s.isSlow() && (!s.relay || s.lag > relayReducedLag) {
-		s.state, s.slowTime = stateReduced, maxSlowTime
+	if s.slowTime >= slowTimeLimit && s.isSlow() && (!s.relay || s.lag > s.tuning.RelayReducedLag) {
+		s.state, s.slowTime = stateReduced, s.tuning.MaxSlowTime
 	}
 }
 
@@ -127,5 +105,5 @@ func (s *Subscriber) getLag(now time.Duration, frame *ring.Frame) time.Duration 
 // getQueueTime returns how long a byte sent now is expected to wait for the link.
 func (s *Subscriber) getQueueTime(now time.Duration) time.Duration {
 	link := &s.link
-	return max(min(link.predictArrival(now, 0, link.rate)-now, divideByRate(s.countQueuedBytes(), link.rate))-link.roundTrip, 0)
+	return max(min(link.PredictArrival(now, 0, link.Rate)-now, estimator.DivideByRate(s.countQueuedBytes(), link.Rate))-link.RoundTrip, 0)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"tuvalo.example/spectator/internal/stream/estimator"
 	"tuvalo.example/spectator/internal/stream/ring"
 	"tuvalo.example/spectator/protocol"
 )
@@ -67,16 +68,17 @@ type Status struct {
 // subscriber that is not paused, after reading its acknowledgements.
 func (s *Subscriber) PollStatus(now time.Duration, snapshot *ring.Snapshot) Status {
 	link, previous := &s.link, s.delivery
-	if byteRate := s.getRateRatio() * s.streamRate; link.hasRateSample() {
+	if byteRate := s.getRateRatio() * s.streamRate; link.HasRateSample() {
 		s.meanRate = byteRate + meanRateRetention*(cmp.Or(s.meanRate, byteRate)-byteRate)
 	}
+	videoRate := max(link.Rate-s.audio.byteRate, estimator.MinByteRate)
 	s.delivery = protocol.Delivery{
-		Level:             s.history.updateLevel(now, previous.Level, link, s.audio.byteRate),
+		Level:             s.history.updateLevel(now, previous.Level, link.RoundTrip+s.tuning.MaxSlack, videoRate),
 		AckIntervalMillis: int(s.selectAckInterval(s.hasPassedVideo(snapshot)).Milliseconds()),
 		LinkKbps:          s.selectReportedRate(),
 	}
-	overdue, rateKbps := link.getSilence(now)-s.getAckInterval(), int(s.meanRate/ring.BytesPerKilobit)
-	isShedding := s.isSlow() && now-s.history.shedTime < strugglingMemory && now-link.lastArrival < maxStallTime &&
+	overdue, rateKbps := link.GetSilence(now)-s.getAckInterval(), int(s.meanRate/ring.BytesPerKilobit)
+	isShedding := s.isSlow() && now-s.history.shedTime < strugglingMemory && now-link.LastArrival < maxStallTime &&
 		(s.history.bitrateKbps == 0 || float64(rateKbps) < strugglingRateRatio*float64(s.history.bitrateKbps))
 	return Status{
 		Delivery:        s.delivery,
@@ -96,7 +98,7 @@ func (s *Subscriber) selectAckInterval(isCaughtUp bool) time.Duration {
 	case s.state == stateReduced || s.transport.hasShortQueue:
 		return max(reducedAckInterval, s.writeInterval)
 	case s.state == stateFull && isCaughtUp && s.slowTime == 0:
-		if s.link.roundTrip < maxNearRoundTrip && s.getRateRatio() >= ampleRateRatio && !s.relay {
+		if s.link.RoundTrip < maxNearRoundTrip && s.getRateRatio() >= ampleRateRatio && !s.relay {
 			return ampleAckInterval
 		}
 		return max(s.getAckInterval(), fullAckInterval)
@@ -112,12 +114,12 @@ func (s *Subscriber) selectAckInterval(isCaughtUp bool) time.Duration {
 func (s *Subscriber) selectReportedRate() (rateKbps int) {
 	byteRate, reportedRate := s.getRateRatio()*s.streamRate, float64(s.delivery.LinkKbps)*ring.BytesPerKilobit
 	// The next connection trusts a fast rate.
-	isProvenFast := lowerBoundRatio*min(s.meanRate, s.link.rate) > s.streamRate && s.hasOutlastedBurst()
+	isProvenFast := estimator.LowerBoundRatio*min(s.meanRate, s.link.Rate) > s.streamRate && s.hasOutlastedBurst()
 	switch {
-	case !s.link.hasRateSample() || s.relay:
+	case !s.link.HasRateSample() || s.relay:
 		return s.delivery.LinkKbps
 	case !s.mayBeFast() || s.transport.hasShortQueue && s.meanRate < s.streamRate:
-		byteRate = min(s.meanRate, lowerBoundRatio*s.streamRate)
+		byteRate = min(s.meanRate, estimator.LowerBoundRatio*s.streamRate)
 	case s.transport.hasShortQueue:
 		return 0 // the first flights of a fast resumer would overflow it
 	case !isProvenFast || byteRate < reportedRate:
@@ -138,7 +140,7 @@ func (s *Subscriber) NeedsKeyframe(now time.Duration, snapshot *ring.Snapshot) b
 		return false
 	}
 	newest := snapshot.Frames[len(snapshot.Frames)-1]
-	if s.link.hasVideoInFlight() || snapshot.IsCatchingUp || now-newest.AppendTime > maxLiveEdgeAge {
+	if s.link.HasVideoInFlight() || snapshot.IsCatchingUp || now-newest.AppendTime > maxLiveEdgeAge {
 		return false
 	}
 	interval, gopDuration := snapshot.KeyframeInterval, newest.CaptureTime-snapshot.GOPStart

@@ -57,7 +57,7 @@ func TestNoFrameIsLateAtASlowReader(t *testing.T) {
 	}, findShapedViewerViolation)
 }
 
-// The queue holds less than minWindow. These viewers ignore Deadline, so the cached frames that follow the
+// The queue holds less than estimator.MinFlightSize. These viewers ignore Deadline, so the cached frames that follow the
 // first burst of their token bucket can be late (BP2), and only those captured after the join count.
 func TestNoFrameIsLateBehindTheQueueOfANarrowLink(t *testing.T) {
 	t.Parallel()

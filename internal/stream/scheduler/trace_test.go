@@ -31,7 +31,7 @@ func (s *simulation) traceSend(now time.Duration, send Send) {
 		return
 	}
 	fmt.Fprintf(s.trace, "%6d send %d %v bytes=%d complete=%v age=%d offset=%d\n", now.Milliseconds(), send.Frame.Sequence, send.Frame.Kind,
-		len(send.Data), send.Complete, (now - send.Frame.CaptureTime).Milliseconds(), s.subscriber.link.sentBytes)
+		len(send.Data), send.Complete, (now - send.Frame.CaptureTime).Milliseconds(), s.subscriber.link.SentBytes)
 }
 
 func (s *simulation) traceReceipt(now time.Duration, frame *receipt) {
@@ -46,8 +46,8 @@ func (s *simulation) traceAck(now time.Duration) {
 	}
 	model, toKbps := &s.subscriber.link, func(byteRate float64) int { return int(byteRate / ring.BytesPerKilobit) }
 	fmt.Fprintf(s.trace, "%6d ack %d in_flight=%d rate=%d lower_rate=%d round_trip=%d jitter=%d slow_time=%d state=%d\n",
-		now.Milliseconds(), model.ackedBytes, model.countBytesInFlight(), toKbps(model.rate), toKbps(model.getLowerRate()),
-		model.roundTrip.Milliseconds(), model.jitter.Milliseconds(), s.subscriber.slowTime.Milliseconds(), s.subscriber.state)
+		now.Milliseconds(), model.AckedBytes, model.CountBytesInFlight(), toKbps(model.Rate), toKbps(model.GetLowerRate()),
+		model.RoundTrip.Milliseconds(), model.Jitter.Milliseconds(), s.subscriber.slowTime.Milliseconds(), s.subscriber.state)
 }
 
 func (s *simulation) traceConnection(now time.Duration) {

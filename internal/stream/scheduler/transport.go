@@ -3,6 +3,8 @@ package scheduler
 import (
 	"math/bits"
 	"time"
+
+	"tuvalo.example/spectator/internal/stream/estimator"
 )
 
 // journal/driving-tcp.md has the measurements behind these constants.
@@ -32,10 +34,6 @@ const (
 	// Under random loss the rate is averaged over recoveryMemoryFactor more recovery times,
 	// because each retransmission causes a gap and then a burst.
 	recoveryMemoryFactor = 4
-	// minVisibleQueueTime exceeds what delayed acknowledgements add to the round trip.
-	minVisibleQueueTime = 100 * time.Millisecond
-	// An overflowing queue adds at least minFullQueueTime.
-	minFullQueueTime = 25 * time.Millisecond
 	// The bytes of at most maxHeldRoundTrips count as held up.
 	maxHeldRoundTrips = 3
 	// After 10 s without a restart, bbr nearly stops for two round trips to measure the least one.
@@ -96,12 +94,12 @@ func (s *Subscriber) NeedsTransportState(now time.Duration) bool {
 	switch {
 	case now-s.transport.restartTime >= maxRestartInterval:
 		return true
-	case s.link.countBytesInFlight() == 0:
+	case s.link.CountBytesInFlight() == 0:
 		return false
-	case s.transport.pacingRate > 0 || !s.link.hasRateSample():
+	case s.transport.pacingRate > 0 || !s.link.HasRateSample():
 		return true
 	}
-	isOverdue := now > s.link.predictOldestArrival(now)+s.getAckInterval()
+	isOverdue := now > s.link.PredictOldestArrival(now)+s.getAckInterval()
 	if s.state == stateReduced {
 		return isOverdue || s.transport.isLossy()
 	}
@@ -112,11 +110,11 @@ func (s *Subscriber) NeedsTransportState(now time.Duration) bool {
 func (s *Subscriber) SetTransportState(now time.Duration, state TransportState) (control TransportControl) {
 	link, transport := &s.link, &s.transport
 	// A proxy acknowledges bytes that have not crossed the link, but its round trip is short.
-	maxHeldBytes := int(max(link.rate, s.streamRate) * maxHeldRoundTrips * state.MinRoundTrip.Seconds())
+	maxHeldBytes := int(max(link.Rate, s.streamRate) * maxHeldRoundTrips * state.MinRoundTrip.Seconds())
 	// The window already allows for the bytes that wait for the next Ack message.
-	heldBytes := link.countBytesInFlight() - state.PendingBytes - int(link.rate*reducedAckInterval.Seconds())
-	transport.crossedBytes = link.ackedBytes + uint64(max(min(heldBytes, maxHeldBytes), 0))
-	link.roundTrip = max(link.roundTrip, min(state.MinRoundTrip, link.roundTripLimit))
+	heldBytes := link.CountBytesInFlight() - state.PendingBytes - int(link.Rate*reducedAckInterval.Seconds())
+	transport.crossedBytes = link.AckedBytes + uint64(max(min(heldBytes, maxHeldBytes), 0))
+	link.SetMinRoundTrip(state.MinRoundTrip)
 
 	if transport.updateLossRatios(state); transport.isOverflowing() {
 		transport.fullQueueDelay = transport.getQueueDelay()
@@ -130,9 +128,9 @@ func (s *Subscriber) SetTransportState(now time.Duration, state TransportState) 
 	transport.hasShortQueue = !s.relay && now-transport.overflowTime < overflowMemory
 	s.checkSaturation(now)
 	// A retransmission also waits in the queue.
-	recoveryTime := scaleDuration(max(state.MinRoundTrip, shortQueueTime), transport.lossRatio/lossPerRoundTrip)
-	link.recoveryTime = min(recoveryTime, maxRecoveryTime)
-	link.extraMemory = recoveryMemoryFactor * link.recoveryTime
+	recoveryTime := estimator.ScaleDuration(max(state.MinRoundTrip, s.tuning.ShortQueueTime), transport.lossRatio/lossPerRoundTrip)
+	recoveryTime = min(recoveryTime, maxRecoveryTime)
+	link.SetRecovery(recoveryTime, recoveryMemoryFactor*recoveryTime)
 	if transport.hasShortQueue {
 		control = s.driveShortQueue()
 	} else if s.state == stateProbing && state.MinRoundTrip > maxNearRoundTrip {
@@ -158,20 +156,21 @@ func (s *Subscriber) SetTransportState(now time.Duration, state TransportState) 
 // driveShortQueue adapts the estimator to a queue that overflows, and returns TCP's limits.
 func (s *Subscriber) driveShortQueue() (control TransportControl) {
 	link, state := &s.link, &s.transport.latest
-	link.extraMemory = min(state.MinRoundTrip+2*shortQueueTime, maxRecoveryTime)
-	control.MaxPacingRate = max(pacingGain*link.rate, s.getMinPacingRate())
+	recoveryTime, extraMemory := link.RecoveryTime, min(state.MinRoundTrip+2*s.tuning.ShortQueueTime, maxRecoveryTime)
+	control.MaxPacingRate = max(pacingGain*link.Rate, s.getMinPacingRate())
 	if s.transport.isSenderLimited() {
 		// The limit itself holds the bytes back, so a lower rate says nothing about the link.
 		control.MaxPacingRate = max(control.MaxPacingRate, s.transport.pacingRate)
 	}
 	if s.state == stateReduced {
-		link.recoveryTime = min(state.MinRoundTrip, maxRecoveryTime) + 2*shortQueueTime
+		recoveryTime = min(state.MinRoundTrip, maxRecoveryTime) + 2*s.tuning.ShortQueueTime
 		control.PathDelay = state.MinRoundTrip / 2
 		control.BurstTime = min(max(s.transport.fullQueueDelay-maxAckDelay, 0)/burstsPerQueue, maxPacedBurstTime)
 	} else if s.slowTime > maxOverflowTime {
 		// These frames were sent without that margin for the queue.
 		control.PathDelay = state.RoundTrip - state.MinRoundTrip/2
 	}
+	link.SetRecovery(recoveryTime, extraMemory)
 	return control
 }
 
@@ -193,19 +192,19 @@ func (s *Subscriber) checkSaturation(now time.Duration) {
 	t := &s.transport
 	// A burst overflows a fast link's queue too, but paced packets do not.
 	overflowsPaced := t.isOverflowing() && now-t.pacingTime > t.latest.MinRoundTrip &&
-		t.getQueueDelay() > minFullQueueTime
-	offset, elapsed := int(s.link.sentBytes)-t.latest.PendingBytes, now-t.saturationTime
+		t.getQueueDelay() > estimator.RoundTripTolerance
+	offset, elapsed := int(s.link.SentBytes)-t.latest.PendingBytes, now-t.saturationTime
 	// The queue of a link that has been fast may hold a standby's handshake and padding.
 	isQueueOwn := s.state == stateProbing || s.slowTime > maxOverflowTime
 	isSaturated := !s.relay && (overflowsPaced || isQueueOwn && t.showsQueue())
 	switch {
-	case !isSaturated || t.latest.PendingBytes < minWindow || now < s.link.getFlightStart(now):
-		t.saturationTime = distantPast // a link that was idle delivers nothing in its first round trip
+	case !isSaturated || t.latest.PendingBytes < estimator.MinFlightSize || now < s.link.GetFlightStart(now):
+		t.saturationTime = estimator.DistantPast // a link that was idle delivers nothing in its first round trip
 	case elapsed > t.latest.MinRoundTrip:
 		// A link that was not polled for longer may have been idle.
 		byteRate := float64(offset-t.saturationOffset) / elapsed.Seconds()
-		if elapsed < 2*t.latest.RoundTrip && byteRate < lowerBoundRatio*s.streamRate {
-			s.state, s.slowTime = stateReduced, maxSlowTime
+		if elapsed < 2*t.latest.RoundTrip && byteRate < estimator.LowerBoundRatio*s.streamRate {
+			s.state, s.slowTime = stateReduced, s.tuning.MaxSlowTime
 		}
 		t.saturationTime, t.saturationOffset = now, offset
 	}
@@ -229,11 +228,11 @@ func (t *transportEstimate) getQueueDelay() time.Duration {
 	return t.latest.RoundTrip - t.latest.MinRoundTrip
 }
 
-func (t *transportEstimate) showsQueue() bool { return t.getQueueDelay() > minVisibleQueueTime }
+func (t *transportEstimate) showsQueue() bool { return t.getQueueDelay() > estimator.MinQueueDelay }
 
 // isSenderLimited reports whether TCP holds bytes back although the path shows neither a missing segment nor a queue.
 func (t *transportEstimate) isSenderLimited() bool {
-	return t.latest.UnsentBytes > 0 && t.latest.HeldBytes == 0 && t.latest.RoundTrip-t.latest.MinRoundTrip < minFullQueueTime
+	return t.latest.UnsentBytes > 0 && t.latest.HeldBytes == 0 && t.latest.RoundTrip-t.latest.MinRoundTrip < estimator.RoundTripTolerance
 }
 
 func (t *transportEstimate) isOverflowing() bool {
@@ -249,5 +248,5 @@ func (t *transportEstimate) getSlowStartTime(byteCount int) time.Duration {
 
 // countQueuedBytes returns the bytes in flight that are not known to have crossed the link.
 func (s *Subscriber) countQueuedBytes() int {
-	return int(s.link.sentBytes - max(s.link.ackedBytes, s.transport.crossedBytes))
+	return int(s.link.SentBytes - max(s.link.AckedBytes, s.transport.crossedBytes))
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tuvalo.example/spectator/internal/stream/estimator"
 	"tuvalo.example/spectator/internal/testing/bench/link"
 	"tuvalo.example/spectator/internal/testing/tcplink"
 )
@@ -118,7 +119,7 @@ func TestShortQueueRestartsOnlyASenderLimitedViewerThatMayBeFast(t *testing.T) {
 		"reduced":         {stateReduced, TransportState{UnsentBytes: 8000}, false},
 		"no unsent bytes": {stateFull, TransportState{}, false},
 		"missing segment": {stateFull, TransportState{UnsentBytes: 8000, HeldBytes: 1}, false},
-		"full queue":      {stateFull, TransportState{UnsentBytes: 8000, RoundTrip: minFullQueueTime}, false},
+		"full queue":      {stateFull, TransportState{UnsentBytes: 8000, RoundTrip: estimator.RoundTripTolerance}, false},
 	} {
 		f := newFixture(Options{})
 		f.state, f.slowTime = test.linkState, 300*millisecond

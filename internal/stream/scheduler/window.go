@@ -3,32 +3,9 @@ package scheduler
 import (
 	"time"
 
+	"tuvalo.example/spectator/internal/stream/estimator"
 	"tuvalo.example/spectator/internal/stream/ring"
 	"tuvalo.example/spectator/protocol"
-)
-
-// journal/scheduler-rewrite.md and journal/token-buckets.md have the measurements behind these constants.
-const (
-	// The queue that each state's window allows. It includes the wait for the next acknowledgement.
-	probingQueueTime = 170 * time.Millisecond
-	fullQueueTime    = 700 * time.Millisecond
-	reducedQueueTime = 135 * time.Millisecond
-	shortQueueTime   = 80 * time.Millisecond
-	catchUpQueueTime = InitialAckInterval
-	// A reduced link queues at least minReducedQueueTime and the jitter that retransmissions do not
-	// explain, so that a late driver does not leave it idle.
-	minReducedQueueTime = 110 * time.Millisecond
-	// minWindow lets small chunks follow each other, which measures the rate whatever the round trip.
-	minWindow        = 4500
-	minCatchUpWindow = 2 * minWindow
-	// On a narrow link it adds at most minWindowQueueTime to the response time, because more would overflow the queue.
-	minWindowQueueTime = 150 * time.Millisecond
-	// The first chunks of a keyframe probe for a higher rate with a larger window.
-	keyframeWindowGain = 1.5
-	// A sample is recent for recentRoundTrips, and at least for fullQueueTime.
-	recentRoundTrips = 4
-	// The least round trip of a slow link expires after roundTripLifetime without a confirmation.
-	roundTripLifetime = 10 * time.Second
 )
 
 // canSendChunk keeps a frame incomplete until it is predicted to arrive in time, so that it can be abandoned.
@@ -40,18 +17,19 @@ func (s *Subscriber) canSendChunk(now time.Duration, frame *ring.Frame) bool {
 		}
 		// An idle link gets two chunks, because the sample of one cannot distinguish a low rate from a long round trip.
 		// Audio measures the round trip itself, and would wait behind both.
-		wasIdle := link.hasRateSample() && s.audio.byteRate == 0 && link.getOldestSendTime(now) == now
-		isInFirstPair := wasIdle && link.countBytesInFlight() <= frame.ChunkSize
+		wasIdle := link.HasRateSample() && s.audio.byteRate == 0 && link.GetOldestSendTime(now) == now
+		isInFirstPair := wasIdle && link.CountBytesInFlight() <= frame.ChunkSize
 		return isInFirstPair || s.hasWindow(now, frame.Kind == protocol.Keyframe)
 	}
-	isSampleOld := now-link.sampleTime > max(recentRoundTrips*link.getResponseTime(), fullQueueTime)
+	slowStartTime := estimator.ScaleDuration(link.GetResponseTime(), s.tuning.SlowStartRoundTrips)
+	isSampleOld := now-link.SampleTime > max(slowStartTime, s.tuning.FullQueueTime)
 	isRateProven := s.state == stateFull && (s.relay || s.hasOutlastedBurst())
 	switch {
-	case s.relay && s.state == stateFull && link.wasIdle(now) && link.countBytesInFlight() < minCatchUpWindow:
+	case s.relay && s.state == stateFull && link.WasIdle(now) && link.CountBytesInFlight() < 2*estimator.MinFlightSize:
 		return true // a late frame harms no relay, and only samples of several frames can correct the estimate
 	case !s.relay && s.awaitsRateSample(frame):
 		return false
-	case s.isJoining() && link.hasVideoInFlight() && isSampleOld:
+	case s.isJoining() && link.HasVideoInFlight() && isSampleOld:
 		return false // a joiner is owed every frame after its first, so that one waits for a recent sample
 	case !isRateProven && !s.hasCatchUpWindow() && !s.survivesBurstEnd(now, frame):
 		return false
@@ -62,32 +40,32 @@ func (s *Subscriber) canSendChunk(now time.Duration, frame *ring.Frame) bool {
 // awaitsRateSample reports whether frame ends a still picture, and a write in flight will replace the outdated rate.
 func (s *Subscriber) awaitsRateSample(frame *ring.Frame) bool {
 	link := &s.link
-	return link.isRateOutdated() && min(frame.MessageBytes, link.log.findLargestWrite(link.sentBytes)) >= getMinSampleSize(s.streamRate)
+	return link.IsRateOutdated() && min(frame.MessageBytes, link.GetLargestWriteSize()) >= link.GetMinSampleSize(s.streamRate)
 }
 
 // hasCatchUpWindow reports whether less is in flight than a viewer needs to catch up at fastRateRatio.
 func (s *Subscriber) hasCatchUpWindow() bool {
-	link, byteRate, ackTime := &s.link, s.streamRate, catchUpQueueTime
+	link, byteRate, ackTime := &s.link, s.streamRate, InitialAckInterval
 	if s.state == stateFull {
 		reportedRate := float64(s.delivery.LinkKbps) * ring.BytesPerKilobit
 		byteRate, ackTime = max(reportedRate/fastRateRatio, fastRateRatio*s.streamRate), s.getAckInterval()
 	} else if s.transport.latest.UnsentBytes == 0 || s.state == stateReduced {
 		// While TCP holds bytes back, the measured rate may be that of its slow start.
-		byteRate = min(max(s.getSafeRate()/lowerBoundRatio, minBucketRateRatio*s.streamRate), s.streamRate)
+		byteRate = min(max(s.getSafeRate()/estimator.LowerBoundRatio, s.tuning.MinBucketRateRatio*s.streamRate), s.streamRate)
 	}
-	flightTime := link.getResponseTime() + ackTime + link.jitter + s.writeInterval
-	return float64(s.countQueuedBytes()) < max(fastRateRatio*byteRate*flightTime.Seconds(), minCatchUpWindow)
+	flightTime := link.GetResponseTime() + ackTime + link.Jitter + s.writeInterval
+	return float64(s.countQueuedBytes()) < max(fastRateRatio*byteRate*flightTime.Seconds(), 2*estimator.MinFlightSize)
 }
 
 // hasWindow reports whether more bytes may be in flight. A probe is a chunk of a keyframe that does not complete it.
 func (s *Subscriber) hasWindow(now time.Duration, isProbe bool) bool {
 	link := &s.link
 	switch {
-	case link.countBytesInFlight() == 0:
+	case link.CountBytesInFlight() == 0:
 		return true
 	case s.mustDrain(now):
 		return false
-	case link.isAudioTimely && !link.hasVideoInFlight():
+	case link.IsAudioTimely && !link.HasVideoInFlight():
 		return true // as on an idle link, because only video can correct a rate that is too low
 	}
 	return float64(s.countQueuedBytes()) < s.getWindow(isProbe)
@@ -95,40 +73,40 @@ func (s *Subscriber) hasWindow(now time.Duration, isProbe bool) bool {
 
 // mustDrain reports whether no track may add to the bytes in flight.
 func (s *Subscriber) mustDrain(now time.Duration) bool {
-	return s.link.getSilence(now) > fullQueueTime || s.needsRoundTripSample(now) && s.link.getOldestSendTime(now) < now
+	return s.link.GetSilence(now) > s.tuning.FullQueueTime || s.needsRoundTripSample(now) && s.link.GetOldestSendTime(now) < now
 }
 
 // needsRoundTripSample reports whether the link should drain, because a longer route would appear as a lower rate.
 func (s *Subscriber) needsRoundTripSample(now time.Duration) bool {
-	return s.link.ackedBytes > 0 && (s.isSlow() || s.state == stateReduced) && now-s.link.leastTime > roundTripLifetime
+	return s.link.AckedBytes > 0 && (s.isSlow() || s.state == stateReduced) && now-s.link.LeastTime > s.tuning.RoundTripLifetime
 }
 
 // getWindow returns how many bytes may be on the link.
 func (s *Subscriber) getWindow(isProbe bool) float64 {
-	link, queueTime, gain := &s.link, fullQueueTime, 1.0
+	link, queueTime, gain := &s.link, s.tuning.FullQueueTime, 1.0
 	switch {
 	case s.transport.hasShortQueue:
-		queueTime, gain = shortQueueTime+s.writeInterval, max(s.getMinPacingRate()/link.rate, 1)
+		queueTime, gain = s.tuning.ShortQueueTime+s.writeInterval, max(s.getMinPacingRate()/link.Rate, 1)
 	case s.state == stateReduced || !s.relay && s.transport.showsQueue():
-		queueTime = max(reducedQueueTime, minReducedQueueTime+link.jitter-link.recoveryTime) + s.writeInterval
+		queueTime = max(s.tuning.ReducedQueueTime, s.tuning.MinReducedQueueTime+link.Jitter-link.RecoveryTime) + s.writeInterval
 		if isProbe && s.state == stateReduced {
-			gain = keyframeWindowGain
+			gain = s.tuning.KeyframeWindowGain
 		}
 	case s.state == stateProbing:
 		// Two more round trips leave room for TCP's slow start.
-		queueTime = min(probingQueueTime+link.jitter+2*link.roundTrip+s.writeInterval, fullQueueTime)
+		queueTime = min(s.tuning.ProbingQueueTime+link.Jitter+2*link.RoundTrip+s.writeInterval, s.tuning.FullQueueTime)
 	}
-	return max(gain*link.rate*(link.roundTrip+queueTime).Seconds(), s.getMinWindow())
+	return max(gain*link.Rate*(link.RoundTrip+queueTime).Seconds(), s.getMinWindow())
 }
 
 func (s *Subscriber) getMinWindow() float64 {
 	link := &s.link
-	if !link.hasRateSample() {
-		return minWindow
+	if !link.HasRateSample() {
+		return estimator.MinFlightSize
 	}
-	flightTime := link.getResponseTime() + minWindowQueueTime
+	flightTime := link.GetResponseTime() + s.tuning.MinWindowQueueTime
 	if s.state == stateProbing {
-		flightTime += link.getResponseTime() // a distant link's first samples understate its rate
+		flightTime += link.GetResponseTime() // a distant link's first samples understate its rate
 	}
-	return min(link.rate*flightTime.Seconds(), minWindow)
+	return min(link.Rate*flightTime.Seconds(), estimator.MinFlightSize)
 }
