@@ -19,6 +19,13 @@ func (s *Subscriber) precedesWarmUp(keyframe *ring.Frame) bool {
 	return keyframe.CaptureTime < s.startTime+estimator.ScaleDuration(s.link.RoundTrip, s.tuning.WarmUpRoundTrips)
 }
 
+// isEvidentlySlow reports whether a joiner is not owed every frame, and so needs no round trips for a failover. TCP's
+// slow start makes any link appear slow for two round trips, but builds no queue below the link's rate.
+func (s *Subscriber) isEvidentlySlow() bool {
+	return s.link.Rate < estimator.LowerBoundRatio*s.streamRate && s.slowTime > 2*s.link.RoundTripLimit &&
+		s.transport.getQueueDelay() > estimator.RoundTripTolerance
+}
+
 // getBackfillTime returns how long TCP's slow start takes for the stream from frame on, if that is a child
 // relay's first, and otherwise 0. Frames that expire meanwhile only delay the others (journal/site-loss.md).
 func (s *Subscriber) getBackfillTime(now time.Duration, frame *ring.Frame) time.Duration {

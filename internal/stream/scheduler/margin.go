@@ -34,6 +34,9 @@ func (s *Subscriber) getMargin(now time.Duration, frame *ring.Frame) (margin tim
 		(frame.Kind == protocol.Keyframe || frame.Kind == protocol.T0 && !s.hasNewerKeyframe)
 	switch responseTime := link.GetResponseTime(); {
 	case s.isJoining() && frame.Kind.IsVideo() && s.precedesWarmUp(frame):
+		if s.isEvidentlySlow() {
+			responseTime = 0 // MinCachedSlack remains, for a token bucket or a lost packet
+		}
 		slack = max(estimator.ScaleDuration(responseTime+InitialAckInterval, s.tuning.BurstRoundTrips), s.tuning.MinCachedSlack)
 	case s.state == stateFull && now-link.RemeasureTime > s.tuning.RemeasureMarginTime:
 		// Only a slowdown can make the prediction wrong, so no margin may cost a frame.
@@ -80,5 +83,8 @@ func (s *Subscriber) survivesBurstEnd(now time.Duration, frame *ring.Frame) bool
 // needsDeadline reports whether a token bucket or a retransmission can make frame late. Otherwise only
 // a slowdown can, and frame has no protocol.Deadline, so that an outage does not cost a connection.
 func (s *Subscriber) needsDeadline(now time.Duration, frame *ring.Frame) bool {
-	return !s.relay && (!s.hasOutlastedBurst() || s.transport.isLossy() || !s.survivesBurstEnd(now, frame))
+	// A link that is measured as slow passes no burst. survivesBurstEnd covers it down to MinBucketRateRatio.
+	isMeasuredSlow := s.state == stateReduced && s.link.HasRateSample() && s.isSlow() &&
+		s.link.Rate > s.tuning.MinBucketRateRatio*s.streamRate
+	return !s.relay && (!s.hasOutlastedBurst() && !isMeasuredSlow || s.transport.isLossy() || !s.survivesBurstEnd(now, frame))
 }

@@ -88,6 +88,7 @@ type groupResult struct {
 	transportStateCount                  int
 	audioCount, missedAudioCount         int
 	audioAges                            []time.Duration
+	gapTime                              time.Duration
 	measuredTime, connectedTime          time.Duration
 	ages, longestFreezes, firstFrames    []time.Duration
 }
@@ -95,6 +96,7 @@ type groupResult struct {
 // addViewer adds the outcome of one viewer. Its rates and ages count from start.
 func (g *groupResult) addViewer(stream *recordedStream, viewer *conditions, result *outcome, start time.Duration) {
 	var longestFreeze, previousArrival time.Duration
+	previousCapture := start
 	for _, frame := range result.receipts {
 		if frame.getAge() > protocol.MaxFrameAge {
 			g.staleCount++
@@ -108,6 +110,10 @@ func (g *groupResult) addViewer(stream *recordedStream, viewer *conditions, resu
 		longestFreeze, previousArrival = max(longestFreeze, frame.arrivalTime-previousArrival), frame.arrivalTime
 		if start <= frame.CaptureTime && frame.CaptureTime < stream.getHorizon() {
 			g.ages = append(g.ages, frame.getAge()-viewer.link.RTT/2)
+			if gap := frame.CaptureTime - previousCapture; gap > 500*millisecond {
+				g.gapTime += gap
+			}
+			previousCapture = frame.CaptureTime
 			g.presented.AllFrames++
 			if frame.Kind.IsBase() {
 				g.presented.BaseFrames++
@@ -156,6 +162,8 @@ func (g *groupResult) computeMetrics() map[string]float64 {
 		"frames_missed":       float64(g.missedCount),
 		"frame_age_p50_ms":    getQuantileMillis(g.ages, 0.5),
 		"frame_age_p99_ms":    getQuantileMillis(g.ages, 0.99),
+		"gap_ratio":           g.gapTime.Seconds() / g.measuredTime.Seconds(),
+		"first_frame_p50_ms":  getQuantileMillis(g.firstFrames, 0.5),
 		"freeze_p50_ms":       getQuantileMillis(g.longestFreezes, 0.5),
 		"freeze_max_ms":       getQuantileMillis(g.longestFreezes, 1),
 		"first_frame_p99_ms":  getQuantileMillis(g.firstFrames, 0.99),

@@ -14,6 +14,8 @@ const (
 	recentLossMemory = 30
 	// Above minLossRatio, a segment is missing for much of the time.
 	minLossRatio = 0.005
+	// The recent loss ratio falls to minRecentLossRatio about 300 packets after an overflow.
+	minRecentLossRatio = 0.00005
 	// Random loss stays below a recent loss ratio of overflowLossRatio, and a queue that overflows exceeds it.
 	overflowLossRatio = 0.2
 	// A fast link whose queue has overflowed is slow for less than maxOverflowTime.
@@ -163,7 +165,12 @@ func (s *Subscriber) driveShortQueue() (control TransportControl) {
 		control.MaxPacingRate = max(control.MaxPacingRate, s.transport.pacingRate)
 	}
 	if s.state == stateReduced {
-		recoveryTime = min(state.MinRoundTrip, maxRecoveryTime) + 2*s.tuning.ShortQueueTime
+		// Pacing usually ends the overflows, and this margin would then only cost a narrow link its keyframes.
+		if s.transport.recentLossRatio > minRecentLossRatio {
+			recoveryTime = min(state.MinRoundTrip, maxRecoveryTime) + 2*s.tuning.ShortQueueTime
+		} else {
+			recoveryTime = 0
+		}
 		control.PathDelay = state.MinRoundTrip / 2
 		control.BurstTime = min(max(s.transport.fullQueueDelay-maxAckDelay, 0)/burstsPerQueue, maxPacedBurstTime)
 	} else if s.slowTime > maxOverflowTime {
