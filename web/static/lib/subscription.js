@@ -328,7 +328,7 @@ export class Subscription {
     if (!this.#identity.shouldRenewAfterEnd) return false;
     this.#leaveMatch();
     this.#identity.hasRenewedAfterEnd = true;
-    this.#failover.dialer.tickets.isNeeded = true;
+    this.#failover.dialer.tickets.requestAfterEnd();
     return true;
   }
 

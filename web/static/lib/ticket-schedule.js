@@ -54,6 +54,14 @@ export class TicketSchedule {
     this.requestAt(now + getBackoff(FULL_TICKET_INTERVAL, FULL_TICKET_INTERVAL, 0));
   }
 
+  /** Shortens an interval that earlier faults have doubled, because the viewer has no connection meanwhile. */
+  requestAfterEnd() {
+    const excess = Math.max(this.#interval - FULL_TICKET_INTERVAL, 0);
+    this.isNeeded = true;
+    this.#dueAt -= excess;
+    this.#interval -= excess;
+  }
+
   recordSuccess() {
     this.#failureCount = 0;
   }
