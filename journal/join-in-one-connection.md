@@ -47,5 +47,11 @@ Opening it after the first frame would spare a slow link about 5 kB. But in `Tes
 
 ## In the simulation
 
-`TestRelayPausesCostNoFrame` has a case for this join. The fault schedules keep their viewers. In a trial in which two thirds of them joined in this way, seed 1236 failed:
-a viewer at 387 ms that had its ticket from HTTP missed a frame. That fits the open bug T2, and was not traced.
+`TestRelayPausesCostNoFrame` has a case for this join. The fault schedules keep their viewers. In a trial in which two thirds of them joined in this way, three of 4,500 schedules failed.
+Each time the viewer had its ticket from HTTP, so the other viewers' timing exposed a fault elsewhere. None was traced, and all three are open.
+
+| Seed | Violation |
+|---|---|
+| 1236 | A viewer at 387 ms missed a frame. That fits T2 |
+| 1000231 | A viewer at 389 ms missed audio after seven faults |
+| 2440 | A viewer at 47 ms with 1% loss froze for 1.63 s while its relay was throttled. The limit is 1.5 s |

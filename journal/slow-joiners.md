@@ -43,3 +43,8 @@ The rules for joiners and short queues need TCP's state, so they gain nothing be
   and if the cached one is too old, wait for the next. In the trace that was read, the link was busy throughout.
 - **Audio lowers efficiency against an optimum that ignores it.** With its headers it takes about a tenth of 800 kbit/s, all of it from the T0 frames, and base efficiency there was 0.60 instead of 0.77 before these rules.
 - **A sudden slowdown** still puts over half a second of the stream in flight, because a fast viewer acknowledges only every 250 ms. No sender can recall those bytes.
+
+## In Chromium
+
+With an empty cache at 800 kbit/s and 150 ms, `tuvalo-bench playback --case rate_800` drew the first picture after 2.8, 2.9, 2.7, 3.3, 3.6 and 4.4 s on a busy machine.
+An earlier run, without these rules and the join in one connection, took 4.9 to 5.2 s. The target of 3.2 s holds for half of the runs.
