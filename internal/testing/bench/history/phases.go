@@ -22,7 +22,7 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// The limits, which docs/performance.md states.
+// The limits, which scenarios/README.md states.
 const (
 	maxLatencyRatio    = 1.5
 	maxListLatency     = 200 * time.Millisecond
