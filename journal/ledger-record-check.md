@@ -138,3 +138,7 @@ which `6194cdb` had already raised. The initialization segments, and the MP4 fil
 
 Two experiments on packet loss (seeds 9114 and 9115) violated rules with a time limit while three clusters shared nine cores with two test suites. They were not traced further.
 The load now records the idle time of its cores and any stall of the host, and keeps a failed run's history on disk.
+
+## After all fixes
+
+On `a51fab15`, with all 32 cores and no other load, seeds 5757281 to 5757286 and the old data passed all seven checks. They had no object store.

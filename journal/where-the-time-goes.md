@@ -58,6 +58,40 @@ for 21 to 26% of the time. The load generator's cores were half idle.
 
 The machines were busy, and did not wait, so each needs less to do per viewer. Receiving is the largest part.
 
+## After the relay's levers
+
+These are three runs of `a51fab15` with 4,000 viewers, alternating with `6194cdb`, on Zen 5 cores. The table above is from another machine, so compare only with [`6194cdb` in these runs](../docs/performance.md#viewers-per-core).
+All three failed on the fast viewers' p99. The second also had a freeze of 587 ms and an efficiency of 0.769. The tables show the first.
+
+| Phase | What is timed, in ms | p50 | p90 | p99 | Last | Long tail, p90 to last |
+|---|---|---|---|---|---|---|
+| Join | First frame, fast viewers | 278 | 535 | 829 | 997 | 462 |
+| | First frame, phones | 1,546 | 3,891 | 6,062 | 7,617 | 3,726 |
+| Steady | Frame age, fast viewers | 41 | 76 | 83 | 159 | 83 |
+| Failover | Freeze of a fast viewer that moves | 157 | 212 | 316 | 329 | 117 |
+| | Frame age, fast viewers | 45 | 81 | 102 | 279 | 198 |
+| Recovered | Frame age, fast viewers | 55 | 110 | 193 | 348 | 238 |
+| Saving | Capture to acknowledgement | 7 | 10 | 12 | 17 | 7 |
+
+| Phase | Computing | Sending | Receiving | Disk | Waiting for frames | Viewers of each relay | Their fast viewers' p99, ms |
+|---|---|---|---|---|---|---|---|
+| Join | 19-21 | 13-15 | 24-29 | 0 | 36-44 | 1,154 / 966 / 1,073 / 801 | 83 / 81 / 91 / 90 |
+| Steady | 14-16 | 13-14 | 27-33 | 0 | 39-44 | 1,120 / 956 / 1,091 / 826 | 83 / 84 / 83 / 82 |
+| Failover | 21-26 | 16-18 | 36-46 | 0 | 10-25 | 1,401 / 1,436 / 1,151 | 91 / 100 / 115 |
+| Recovered | 25-27 | 16-20 | 39-51 | 0 | 1-20 | 1,406 / 1,378 / 1,206 | 218 / 162 / 127 |
+
+A viewer costs 590 µs per second in the steady phase, and 670 on the survivors at the end. That is 1.2 and 1.4 times the limit above.
+
+**The tail has moved from the failover to the phase after it,** in all three runs, whose p99s there were 193, 219 and 154 ms. Even relays that were 11 to 20% idle exceeded 100 ms. The cause was not traced.
+Standbys are now replaced over 36 s, so their handshakes fall into that phase, and planned writes leave only about 20 ms of the limit for them. The split is also less even than before.
+Both are guesses, and no lever was isolated here. Receiving is still the largest part.
+
+| Further single trials | Fast viewers' p99, ms | Result |
+|---|---|---|
+| 3,000 viewers | 83 | Passed |
+| 4,000 without the host settings and the filter | 494 | Failed, and refused 514 fast viewers |
+| 5,000 | 278, and 252 for `6194cdb` | Both failed, and refused 189 and 381 viewers |
+
 ## The load generator
 
 With 8,000 viewers on eight relay cores, the load generator and the other nodes kept the remaining 24 cores 86 to 90% busy. The run was valid, with polls at most 176 ms apart (p99 19 ms) and
