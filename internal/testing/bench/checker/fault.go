@@ -29,7 +29,7 @@ func (f *Fault) cutsOff(role cluster.Role) bool {
 	if f.Action == scenario.ActionPartition {
 		return f.Peers == "" || f.Peers == role
 	}
-	return !f.Action.NeedsPacketFilter()
+	return f.Action.CausesOutage()
 }
 
 func (f *Fault) holdsAt(instant time.Duration) bool {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"runtime"
 	"slices"
@@ -32,8 +33,8 @@ const (
 // revertFunc ends a fault and describes the evidence that it held.
 type revertFunc func() (evidence string, err error)
 
-// applyFault returns once the fault holds.
-func (i *Injector) applyFault(ctx context.Context, fault scenario.Fault, target target) (revertFunc, error) {
+// applyFault returns once the fault holds. index is its index in the scenario.
+func (i *Injector) applyFault(ctx context.Context, fault scenario.Fault, index int, target target) (revertFunc, error) {
 	if fault.Action.NeedsPacketFilter() {
 		return i.filterPackets(fault, target.Node)
 	}
@@ -46,6 +47,12 @@ func (i *Injector) applyFault(ctx context.Context, fault scenario.Fault, target 
 	switch fault.Action {
 	case scenario.ActionPause:
 		return pauseProcesses(processes)
+	case scenario.ActionStealCPU:
+		thief := cpuThief{
+			fault: fault, process: processes[0], random: rand.New(rand.NewPCG(i.Seed, uint64(index))),
+			hasOutage: func() bool { return i.hasOutage(target.ID) },
+		}
+		return thief.start(), nil
 	case scenario.ActionWipe:
 		evidence, err = evidence+" and its data directory was removed", target.Wipe()
 	case scenario.ActionRestart:

@@ -45,6 +45,8 @@ type Record struct {
 // Injector applies the faults whose targets are on this host.
 type Injector struct {
 	Clock runclock.Clock
+	// Seed is the scenario's. It determines the stalls of scenario.ActionStealCPU.
+	Seed  uint64
 	Nodes []monitor.Node
 	// Encoders holds this host's encoder workers by match group.
 	Encoders map[string][]Process
@@ -101,18 +103,24 @@ func (i *Injector) Run(ctx context.Context, faults []scenario.Fault) []*Record {
 }
 
 func (i *Injector) countOutage(record *Record, change int) {
-	if !record.Action.NeedsPacketFilter() {
+	if record.Action.CausesOutage() {
 		i.mutex.Lock()
 		defer i.mutex.Unlock()
 		i.outageCounts[record.Node] += change
 	}
 }
 
+func (i *Injector) hasOutage(nodeID string) bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.outageCounts[nodeID] > 0
+}
+
 func (i *Injector) injectFault(ctx context.Context, fault scenario.Fault, target target, record *Record) error {
 	name := fmt.Sprintf("%s %s", fault.Action, cmp.Or(record.Node, fault.Target.String()))
 	i.Logf("%s begins", name)
 	record.BeganAt = i.Clock.Now()
-	revert, err := i.applyFault(ctx, fault, target)
+	revert, err := i.applyFault(ctx, fault, record.Index, target)
 	record.EffectiveAt = i.Clock.Now()
 	if err != nil {
 		record.EndedAt = record.EffectiveAt

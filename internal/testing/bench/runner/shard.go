@@ -185,7 +185,7 @@ func (r *shardRun) observeRun(ctx context.Context) error {
 func (r *shardRun) newInjector(kernel *monitor.Kernel, tree *monitor.Tree) *fault.Injector {
 	injector := &fault.Injector{
 		Clock: r.clock, Nodes: r.nodes, Kernel: kernel, Tree: tree, Logf: r.logf, Ports: network.PortBlock(r.layout.BasePort),
-		Encoders: map[string][]fault.Process{}, Addresses: map[cluster.Role][]netip.Addr{},
+		Encoders: map[string][]fault.Process{}, Addresses: map[cluster.Role][]netip.Addr{}, Seed: uint64(r.scenario.Seed),
 	}
 	for _, process := range r.encoders {
 		injector.Encoders[process.group] = append(injector.Encoders[process.group], process)

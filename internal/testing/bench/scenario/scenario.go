@@ -213,6 +213,8 @@ const (
 	ActionSaturate Action = "saturate"
 	// ActionDelay adds to the round trip of a node's node-to-node traffic.
 	ActionDelay Action = "delay"
+	// ActionStealCPU stops a node for Fault.Percent of the time, in stalls of up to Fault.Stall.
+	ActionStealCPU Action = "steal_cpu"
 )
 
 // PeersViewer is the value of Fault.Peers that selects a node's public network.
@@ -222,6 +224,9 @@ const PeersViewer cluster.Role = "viewer"
 func (a Action) NeedsPacketFilter() bool {
 	return a == ActionPartition || a == ActionDelay || a.LimitsRate()
 }
+
+// CausesOutage reports whether the target's process does not run at all while the fault lasts.
+func (a Action) CausesOutage() bool { return !a.NeedsPacketFilter() && a != ActionStealCPU }
 
 // LimitsRate reports whether the action takes rate_kbps.
 func (a Action) LimitsRate() bool { return a == ActionThrottle || a == ActionSaturate }
@@ -265,6 +270,9 @@ type Fault struct {
 	QueueMs float64 `yaml:"queue_ms"`
 	BurstKB float64 `yaml:"burst_kb"`
 	RTTMs   float64 `yaml:"rtt_ms"`
+	// Percent and Stall apply to ActionStealCPU.
+	Percent float64       `yaml:"percent"`
+	Stall   time.Duration `yaml:"stall"`
 	// Duration is 0 for a fault that lasts through the final replay.
 	Duration time.Duration `yaml:"duration"`
 }

@@ -187,8 +187,8 @@ func (v *validator) validateFault(path string, fault Fault) {
 	requireBetween(v, path+".duration", fault.Duration, 0, maxDuration)
 	v.require(fault.Duration != 0 || !v.hasField(path+".duration") || fault.Action == ActionRestart, path+".duration",
 		"must be above 0s; omit it for a fault that lasts through the final replay")
-	requireOneOf(v, path+".action", fault.Action,
-		ActionKill, ActionPause, ActionPartition, ActionThrottle, ActionSaturate, ActionDelay, ActionWipe, ActionRestart)
+	requireOneOf(v, path+".action", fault.Action, ActionKill, ActionPause, ActionPartition,
+		ActionThrottle, ActionSaturate, ActionDelay, ActionWipe, ActionRestart, ActionStealCPU)
 	switch {
 	case fault.Peers == "":
 	case fault.Action == ActionPartition:
@@ -207,6 +207,14 @@ func (v *validator) validateFault(path string, fault Fault) {
 		requireBetween(v, path+".rtt_ms", fault.RTTMs, 1, maxDelayMs)
 	} else {
 		v.require(fault.RTTMs == 0, path+".rtt_ms", "applies only to action delay, found %q", fault.Action)
+	}
+	if fault.Action == ActionStealCPU {
+		requireBetween(v, path+".percent", fault.Percent, 0.1, 99)
+		requireBetween(v, path+".stall", fault.Stall, time.Millisecond, time.Minute)
+	} else {
+		for _, field := range []string{path + ".percent", path + ".stall"} {
+			v.require(!v.hasField(field), field, "applies only to action steal_cpu, found %q", fault.Action)
+		}
 	}
 	if fault.Action.LimitsRate() {
 		requireBetween(v, path+".rate_kbps", fault.RateKbps, 1, maxRateKbps)
