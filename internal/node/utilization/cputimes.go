@@ -12,12 +12,13 @@ func ReadCoreCount() float64 { return min(float64(runtime.GOMAXPROCS(0)), readCP
 
 // CPUTimes holds the kernel's counters.
 type CPUTimes struct {
-	process time.Duration
-	cores   coreTimes
+	// stalls is 0 without a StallMeter.
+	process, stalls time.Duration
+	cores           coreTimes
 }
 
-// coreTimes holds the seconds that all processes, and interrupts, have taken on count cores.
-type coreTimes struct{ count, tasks, interrupts float64 }
+// coreTimes holds the seconds that all processes, interrupts and the hypervisor have taken on count cores.
+type coreTimes struct{ count, tasks, interrupts, stolen float64 }
 
 // ReadCPUTimes returns the counters of this process and of the cores on which it may run.
 func ReadCPUTimes() CPUTimes {

@@ -33,6 +33,7 @@ func readCoreTimes() (times coreTimes) {
 			times.count++
 			times.tasks += core.User + core.Nice + core.System
 			times.interrupts += core.IRQ + core.SoftIRQ
+			times.stolen += core.Steal
 		}
 	}
 	return times
