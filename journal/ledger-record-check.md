@@ -129,7 +129,7 @@ which `6194cdb` had already raised. The initialization segments, and the MP4 fil
 | 5700091 | A coordinator logged a panic | etcd closes a connection that way. `TestRefusedRaftMessageAbortsItsConnectionAndOtherPanicsRemain` |
 | 5700092 | A relay served a match 5.3 s after a coordinator described it as deleted | All coordinators were cut from all nodes, and the deletion had answered `unavailable`. No relay can tell that from an outage without a deletion. The 5 s count from its confirmation |
 | 5688942 | The load's own clients missed 6 s of frames | They dropped their ticket while no coordinator ran. They keep it now |
-| 5692471 | A replay was `unavailable` 40 ms after the grant of a scheduled match | **Open.** A coordinator that had paused for 110 ms still had the schedule in its cache, and the record reaches the archive nodes after 100 ms. The match had no frame, and the next request succeeded |
+| 5692471 | A replay was `unavailable` 40 ms after the grant of a scheduled match | A coordinator that had paused for 110 ms still had the schedule in its cache, and the record reaches the archive nodes after 100 ms. So nothing named the first ledger. A replay's lookup now says that the match has started, and a coordinator that has cached a schedule then reads etcd. Doing so for all lookups would send those of waiting viewers' relays there too. `TestReplayLookupBypassesACachedSchedule` |
 | 5729522 | One viewer missed 8 frames during a decommission | Seven checks kept nine cores 90% busy, and ages rose to 1.3 s in five matches. With two clusters on those cores, the same seed and fault gave at most 0.1 s, twice |
 | 9313 | The end of the cluster's own match was `forbidden`, as that of another cluster | After a loss of etcd, the coordinators created a second directory in the object store, and 11 matches moved there. The archive nodes named only the first, so the next loss made them foreign. Uploads now go only to a directory that the nodes name |
 | 9323 | An ended match was published again, and the first got an alias | etcd had been lost, and the object store was cut from the coordinators. [The manual](../docs/object-storage.md#several-clusters) allows that. The load did not replay the alias |

@@ -98,8 +98,10 @@ func (s *server) handleHeartbeat(request *http.Request, _ string) (any, error) {
 }
 
 func (s *server) handleLookupMatch(request *http.Request, match string) (any, error) {
-	find := s.findCurrentMatch
-	if s.store.IsCacheCurrent() {
+	find, cached := s.findCurrentMatch, s.store.GetLiveMatch(match)
+	lacksStart := request.URL.Query().Has(membership.StartedParameter) &&
+		cached != nil && cached.Record.State == protocol.MatchScheduled
+	if s.store.IsCacheCurrent() && !lacksStart {
 		find = s.findMatch
 	}
 	record, err := find(request.Context(), match, acceptRecord)

@@ -25,13 +25,7 @@ func (r *relay) startHTTP(ctx context.Context, cacheMiB uint32) (stop func()) {
 		View: r.Membership.View, VerifyURLToken: r.Security.VerifyURLToken, TLS: r.Security.InternalClientTLS(cluster.RoleArchive),
 		Logger: r.Logger, Metrics: r.Metrics,
 		Capacity: listener, CacheBytes: cmp.Or(int64(cacheMiB)<<20, node.GetMemoryBudget(replayMemoryShare)),
-		LookupMatch: func(ctx context.Context, id string) (cluster.MatchRecord, error) {
-			reply, err := r.Membership.FetchMatchReply(ctx, id)
-			if err == nil && reply.MayBeStale {
-				err = protocol.Errorf(protocol.CodeUnavailable, "no coordinator that answered has a quorum")
-			}
-			return reply.Record, err
-		},
+		LookupMatch: r.Membership.LookupStartedMatch,
 	})
 	api, mux := gateway.New(r.Runtime, listener.WaitForTurn, r.Engine.Listeners.HasJoinBacklog), http.NewServeMux()
 	replays := &replayTracker{security: r.Security, abortRequest: listener.AbortRequest}

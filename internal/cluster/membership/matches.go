@@ -23,21 +23,30 @@ const (
 // LookupMatch returns the record of match in any state, and its signed route.
 // A live match needs no quorum. Without a record the error is CodeUnknownMatch.
 func (a *Agent) LookupMatch(ctx context.Context, match string) (record cluster.MatchRecord, route string, err error) {
-	reply, err := a.FetchMatchReply(ctx, match)
+	reply, err := a.fetchMatchReply(ctx, formatMatchPath(match))
 	return reply.Record, reply.Route, err
 }
 
-// FetchMatchReply is LookupMatch for callers that need MatchReply.MayBeStale.
-func (a *Agent) FetchMatchReply(ctx context.Context, match string) (reply MatchReply, err error) {
-	err = a.callAny(ctx, http.MethodGet, formatMatchPath(match), nil, &reply)
+// LookupStartedMatch is LookupMatch for a caller that knows that match has started. It needs a quorum,
+// and returns no schedule from a cache that has yet to learn of the start.
+func (a *Agent) LookupStartedMatch(ctx context.Context, match string) (cluster.MatchRecord, error) {
+	reply, err := a.fetchMatchReply(ctx, formatMatchPath(match)+"?"+StartedParameter+"=true")
 	if err == nil && reply.MayBeStale {
-		return a.findCurrentReply(ctx, match, reply)
+		err = protocol.Errorf(protocol.CodeUnavailable, "no coordinator that answered has a quorum")
+	}
+	return reply.Record, err
+}
+
+func (a *Agent) fetchMatchReply(ctx context.Context, path string) (reply MatchReply, err error) {
+	err = a.callAny(ctx, http.MethodGet, path, nil, &reply)
+	if err == nil && reply.MayBeStale {
+		return a.findCurrentReply(ctx, path, reply)
 	}
 	return reply, err
 }
 
 // findCurrentReply asks all coordinators at once, and returns fallback unless one of them has a quorum.
-func (a *Agent) findCurrentReply(ctx context.Context, match string, fallback MatchReply) (MatchReply, error) {
+func (a *Agent) findCurrentReply(ctx context.Context, path string, fallback MatchReply) (MatchReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, currentReplyTimeout)
 	defer cancel()
 	type result struct {
@@ -50,7 +59,7 @@ func (a *Agent) findCurrentReply(ctx context.Context, match string, fallback Mat
 	for _, link := range links {
 		go func() {
 			var reply MatchReply
-			err := httpapi.CallJSON(ctx, a.callClient, http.MethodGet, a.self.Cluster.AddToURL(link.url+formatMatchPath(match)), nil, &reply)
+			err := httpapi.CallJSON(ctx, a.callClient, http.MethodGet, a.self.Cluster.AddToURL(link.url+path), nil, &reply)
 			results <- result{reply, err}
 		}()
 	}

@@ -27,6 +27,9 @@ const (
 	MatchesPath   = "/internal/v1/matches"
 )
 
+// StartedParameter, in GET MatchesPath/{match}, says that the caller knows that the match has started.
+const StartedParameter = "started"
+
 // Version identifies a state of one registry. Revisions are comparable only
 // within a generation, which changes when the registry restarts or forgets a node.
 type Version struct {
