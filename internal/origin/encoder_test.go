@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
@@ -87,5 +88,21 @@ func TestAudioHasItsOwnFrameRateLimit(t *testing.T) {
 			err = limiter.chargeMessage(audio)
 		}
 		testenv.RequireErrorContains(t, err, "110 audio frames per second")
+	})
+}
+
+func TestEventFramesAreLimitedToTheirSustainedRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newEncoderLimiter()
+		event := &protocol.Chunk{FrameHeader: protocol.FrameHeader{Kind: protocol.EventFrame}, FrameSize: 1, Data: []byte{1}}
+		for _, acceptedCount := range []int{maxMessageBurst, protocol.MaxEventFrameRate, protocol.MaxEventFrameRate} {
+			for range acceptedCount {
+				testenv.RequireNoError(t, limiter.chargeMessage(event))
+			}
+			err := limiter.chargeMessage(event)
+			testenv.RequireCode(t, err, protocol.CodeRateLimited)
+			testenv.RequireErrorContains(t, err, "50 event frames per second")
+			time.Sleep(time.Second)
+		}
 	})
 }

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"slices"
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/record"
@@ -27,6 +28,8 @@ type epochChecks struct {
 	checksums frameorder.Checksums
 	// paceStart is the first live video frame of the current window, or zero.
 	paceStart protocol.FrameHeader
+	// eventKeys are those of the event frames that this origin has received.
+	eventKeys []string
 }
 
 // checkConfig refuses a later connection whose frames the epoch's subscribers could not decode.
@@ -64,10 +67,27 @@ func (e *Encoder) validateFrame(frame *protocol.Frame, isLive bool) error {
 			return err
 		}
 	}
+	if frame.Kind == protocol.EventFrame {
+		if err := e.checks.addEventKey(frame); err != nil {
+			return err
+		}
+	}
 	if err := e.checks.history.AddFrame(record.NewOutline(frame)); err != nil {
 		return err
 	}
 	return e.checks.checksums.AddFrame(frame)
+}
+
+func (c *epochChecks) addEventKey(frame *protocol.Frame) error {
+	event, err := protocol.ParseEvent(frame)
+	if err != nil || slices.Contains(c.eventKeys, event.Key) {
+		return err
+	} else if len(c.eventKeys) == protocol.MaxEventKeyCount {
+		return protocol.Errorf(protocol.CodeBadFrame, "event %q of frame %d exceeds the limit of %d keys",
+			event.Key, frame.Sequence, protocol.MaxEventKeyCount)
+	}
+	c.eventKeys = append(c.eventKeys, event.Key)
+	return nil
 }
 
 func (c *epochChecks) checkPace(header *protocol.FrameHeader) error {
