@@ -113,4 +113,21 @@ func TestExportsKeepSoundAndBFramesInSync(t *testing.T) {
 		}
 	}
 	mediatest.RequireSync(t, "-i "+c.CoordinatorURLs()[0]+"/v1/matches/epochs/recording.mp4?from=1s&to=2900ms", 2)
+	requireHLSSyncWithDrift(t, c)
+}
+
+// requireHLSSyncWithDrift publishes packets whose timestamps advance 1.5% faster than their samples, and plays
+// those of the playlist back to back, as browsers do.
+func requireHLSSyncWithDrift(t *testing.T, c *testcluster.Cluster) {
+	sound := mediatest.Opus
+	sound.Options, sound.PacketSize = sound.Options+" -frame_duration 10", 480
+	clip := mediatest.EncodeClip(t, 8, "-bf 0 -g 30", sound)
+	for index := range clip.Frames {
+		clip.Frames[index].Timestamp = (clip.Frames[index].Timestamp * 1015 / 1000).Truncate(time.Microsecond)
+	}
+	testenv.RequireNoError(t, saveClip(t, c, "drift", clip).Finish(testcluster.NewContext(t)))
+	playlistURL, path := fetchReplayURLs(t, c, "drift")[0]+"media.m3u8", filepath.Join(t.TempDir(), "drift.mp4")
+	waitForBody(t, c, playlistURL, func(body string) bool { return strings.HasSuffix(body, "#EXT-X-ENDLIST\n") })
+	mediatest.RunFFmpeg(t, nil, "-http_persistent 0 -i "+playlistURL+" -c copy "+path)
+	mediatest.RequireSync(t, "-i "+path, 8)
 }

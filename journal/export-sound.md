@@ -18,10 +18,28 @@ ffmpeg measured the distance between a flash and its beep, with the samples of f
 | MP4 after an hour with a drift of 100 ppm either way | 17 ms |
 | MP4 after a pause of 1,000 hours, which is shortened to 35 minutes in both tracks | 2.5 ms |
 | MP4 of 45 epochs of 80 s, with AAC and B-frames, through a cluster | 20 ms, and 0.5 ms as HLS |
-| HLS with the same pauses and epochs | 0.5 ms |
+| HLS with the same pauses and epochs | 6.5 ms |
 | One segment with a hole of 1 s | 20 ms |
 
-A segment is packaged without the state of earlier ones. Its first packet has its exact timestamp, and correcting a drift between segments is left to the player.
+## Segments without common state
+
+A segment is packaged without the state of earlier ones. At first, its first packet had its exact timestamp, and the player was to correct the difference to the previous segment.
+That was a wrong guess: browsers play packets back to back, also across segments, and Chromium only logs "Large timestamp gap detected". Every hole below the
+tolerance of 20 ms, and every remainder of a filled one, therefore added up. The input's own corrections of a drift are such holes, of 15 ms.
+
+Now two neighbors compute the same boundary from the packets before it, rounded to whole packets from an anchor, and each fills or cuts its track to that boundary.
+
+| Option | Result |
+|---|---|
+| Round from time 0 | Not built. It needs no lookup, but moves every steady track by up to 11 ms, and jitter near the rounding point would add or omit a packet at many boundaries |
+| Round from the run's first packet (chosen) | A steady track keeps every packet at its timestamp, also with 4 ms of jitter. It costs one cached read of the archive's index for each run |
+| Let the input correct a drift only by whole packets | Not built. It misses stored matches and other publishers, and is 64 ms off at 8 kHz |
+
+The boundary averages the last second of timestamps, so that jitter rarely crosses the rounding point after a hole. A first version filled only with Opus packets of 20 ms,
+and left holes of 10 ms in a track of shorter packets. It now ends with silent packets down to 2.5 ms.
+
+With a drift of 360 ms, or random holes, every packet is within 35 ms of its picture (`segmentaudio_test.go`). Through a cluster, ffmpeg measured 21 ms with 120 ms of drift.
+No browser was measured. A discontinuity still restarts the rounding, and the player decides how the two sides join.
 
 ## Long packets
 
@@ -30,7 +48,8 @@ a shorter sample duration nothing, for the reason above. A picture can have any 
 The shift changes by a third of the time that passes, and only after the last presentation time in the file, so B-frames keep their order and no earlier byte changes.
 
 In `TestMP4KeepsSyncWithAACAt8kHz`, ffmpeg measured errors of 60 and 62 ms without the shift. With it, they are at most 0.5 ms, and 4.5 ms with B-frames. No browser was measured.
-A segment has no shift, because its end is the next one's start. Its first packet is exact, so only the rest of a segment with a hole can be off.
+A segment shifts its pictures too, and both neighbors derive the shift at their boundary. All its packets are known, so the change happens before the packet that needs it,
+usually in the hole. `TestSegmentKeepsSyncAfterAHoleInAACAt8kHz` measures 0.5 ms.
 
 ## One set of tracks
 

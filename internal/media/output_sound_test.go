@@ -78,6 +78,15 @@ func TestMP4KeepsSyncWithAACAt8kHz(t *testing.T) {
 	}
 }
 
+func TestSegmentKeepsSyncAfterAHoleInAACAt8kHz(t *testing.T) {
+	sound := mediatest.AAC
+	sound.Config.SampleRate = 8000
+	clip := mediatest.EncodeClip(t, 2, "-bf 0", sound)
+	epoch := placeClip(clip, 0)
+	epoch.frames = append(epoch.frames, placeClip(clip, 2620*time.Millisecond).frames...)
+	mediatest.RequireSync(t, "-i "+writeSegmentFile(t, epoch), 4)
+}
+
 // The first and last seconds have pictures. The sound's clock is off by 100 ppm, which is 360 ms in the hour.
 func TestMP4KeepsSyncForAnHourOfADriftingAudioClock(t *testing.T) {
 	testenv.RequireLongTests(t)

@@ -21,7 +21,7 @@ const (
 	opusSampleRate = 48_000
 	// opusSilenceTicks is the duration of opusSilentFrame, whose TOC byte is opusSilenceTOC (RFC 6716, section 3.1).
 	opusSilenceTicks = 960
-	opusSilenceTOC   = "\xf8"
+	opusSilenceTOC   = 0xf8
 	opusSilentFrame  = "\xff\xfe"
 	// opusRollDistance, in packets of 20 ms, is the pre-roll of 80 ms that RFC 7845 recommends after a seek.
 	opusRollDistance = -4
@@ -92,10 +92,35 @@ func (f *AudioFormat) parseOpus() error {
 			f.opus.ChannelMapping = table[countsSize:][:f.opus.OutputChannelCount]
 		}
 	}
-	// All streams of a packet but the last have the self-delimiting framing of RFC 6716, appendix B.
-	leadingStreams := strings.Repeat(opusSilenceTOC+"\x02"+opusSilentFrame, max(int(f.opus.StreamCount), 1)-1)
-	f.silence = []byte(leadingStreams + opusSilenceTOC + opusSilentFrame)
+	f.silence = f.encodeOpusSilence(opusSilenceTicks)
 	return nil
+}
+
+// encodeOpusSilence returns a packet of opusSilenceTicks, or of a half, a quarter or an eighth of that.
+func (f *AudioFormat) encodeOpusSilence(ticks int64) []byte {
+	toc := byte(opusSilenceTOC)
+	for ; ticks < opusSilenceTicks; ticks *= 2 {
+		toc -= 1 << 3 // the previous configuration has frames of half the duration
+	}
+	// All streams of a packet but the last have the self-delimiting framing of RFC 6716, appendix B.
+	leadingStreams := bytes.Repeat(append([]byte{toc, 2}, opusSilentFrame...), max(int(f.opus.StreamCount), 1)-1)
+	return append(append(leadingStreams, toc), opusSilentFrame...)
+}
+
+// getSilence returns a silent packet of ticks, which is silenceTicks halved down to at least getMinPacketTicks.
+func (f *AudioFormat) getSilence(ticks int64) []byte {
+	if ticks == f.silenceTicks {
+		return f.silence
+	}
+	return f.encodeOpusSilence(ticks)
+}
+
+// getMinPacketTicks returns the shortest duration of a packet, which divides all others.
+func (f *AudioFormat) getMinPacketTicks() int64 {
+	if f.opus == nil {
+		return f.silenceTicks
+	}
+	return opusSilenceTicks / 8
 }
 
 func (f *AudioFormat) parseAAC() error {
@@ -229,4 +254,9 @@ func (f *AudioFormat) getPacketTicks(sample *Sample) int64 {
 func (f *AudioFormat) convertToTicks(timestamp time.Duration) int64 {
 	fraction := (timestamp%time.Second*time.Duration(f.timescale) + time.Second/2) / time.Second
 	return int64(timestamp/time.Second)*f.timescale + int64(fraction)
+}
+
+// convertToDuration is for a difference of less than a day.
+func (f *AudioFormat) convertToDuration(ticks int64) time.Duration {
+	return time.Duration(ticks) * time.Second / time.Duration(f.timescale)
 }

@@ -179,7 +179,7 @@ func (m *Movie) alignAudio(slot *Slot, sample Sample, timestamp time.Duration) e
 		silenceCount, packetTicks = m.timeline.addPacket(&sample)
 		if slot.IsOmitted = packetTicks == 0; !slot.IsOmitted {
 			delayTicks := m.timeline.endTicks - packetTicks - m.timeline.convertToTicks(timestamp)
-			m.shift.followAudio(time.Duration(delayTicks) * time.Second / time.Duration(m.timeline.timescale))
+			m.shift.followAudio(m.timeline.convertToDuration(delayTicks))
 		}
 	case len(m.videoTimestamps) > 0 && timestamp-m.videoTimestamps[len(m.videoTimestamps)-1] > maxSampleDuration:
 		return protocol.Errorf(protocol.CodeBadRequest,

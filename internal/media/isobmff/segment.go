@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/Eyevinn/mp4ff/mp4"
@@ -36,7 +35,7 @@ func EncodeInitialization(config protocol.StreamConfig, keyframe []byte, samples
 	return encoded.Bytes(), err
 }
 
-// Segment is a media segment: one fragment, whose decode times are the timestamps.
+// Segment is a media segment: one fragment, whose decode times are the timestamps, apart from a segmentShift.
 type Segment struct {
 	// FirstSequence is the fragment's sequence number.
 	FirstSequence uint32
@@ -52,6 +51,9 @@ type Segment struct {
 	// EarlierSamples precede Samples without a gap, and tell where the previous segment's audio ends.
 	// They should span twice protocol.MaxTrackSkew, as far as such frames exist.
 	EarlierSamples []Sample
+	// AudioAnchor is a time at which a packet starts, and must be equal for consecutive segments. A packet
+	// has its exact timestamp if that is a whole number of packets from it. See FindAudioAnchor.
+	AudioAnchor time.Duration
 }
 
 // SegmentLayout says where the parts of a Segment go.
@@ -62,9 +64,9 @@ type SegmentLayout struct {
 	// DataOffsets has the offset of each sample's data.
 	DataOffsets []uint32
 
-	header         []byte
-	silence        []byte
-	silenceOffsets []uint32
+	header []byte
+	// silentPackets has each inserted packet, by its offset after the header.
+	silentPackets map[int][]byte
 	// eventHeaders has what precedes the data of each event, by the index of its sample.
 	eventHeaders map[int][]byte
 }
@@ -77,13 +79,21 @@ func (s *Segment) LayOut() (layout *SegmentLayout, err error) {
 		layout.DataOffsets[index], isPlaced[index] = uint32(layout.BufferSize), true
 		layout.BufferSize += int(s.Samples[index].Size)
 	}
-	video, audio := s.listVideo(placeSample), trackRun{}
+	var planned segmentAudio
 	if s.Audio != nil {
-		layout.silence = s.Audio.silence
-		audio = s.listAudio(placeSample, func() {
-			layout.silenceOffsets = append(layout.silenceOffsets, uint32(layout.BufferSize))
-			layout.BufferSize += len(layout.silence)
-		})
+		planned, layout.silentPackets = s.planAudio(), map[int][]byte{}
+	}
+	video, audio := s.listVideo(&planned.shift, placeSample), trackRun{trackID: audioTrackID, startTicks: planned.startTicks}
+	for _, packet := range planned.packets {
+		if packet.sampleIndex == silentPacketIndex {
+			silence := s.Audio.getSilence(packet.ticks)
+			audio.addAudio(1, len(silence), packet.ticks)
+			layout.silentPackets[layout.BufferSize] = silence
+			layout.BufferSize += len(silence)
+		} else {
+			audio.addAudio(1, int(s.Samples[packet.sampleIndex].Size), packet.ticks)
+			placeSample(packet.sampleIndex)
+		}
 	}
 	layout.header, err = encodeFragmentHeader(s.FirstSequence, video, audio)
 	layout.Size = len(layout.header) + layout.BufferSize
@@ -115,18 +125,20 @@ func encodeEventHeader(sample *Sample) []byte {
 	return binary.BigEndian.AppendUint64(header, uint64(sample.Timestamp.Microseconds()))
 }
 
-func (s *Segment) listVideo(placeSample func(index int)) trackRun {
-	run := trackRun{trackID: videoTrackID, startTicks: s.Start.Microseconds(), isKeptIfEmpty: true}
+func (s *Segment) listVideo(shift *segmentShift, placeSample func(index int)) trackRun {
+	run := trackRun{trackID: videoTrackID, startTicks: max(shift.shiftTime(s.Start).Microseconds(), 0), isKeptIfEmpty: true}
 	var previous *Sample
 	addPrevious := func(end time.Duration) {
 		if previous != nil {
-			run.addVideo(getFlags(previous.Kind, s.HasThirdLayer), previous.Size, end-previous.Timestamp, previous.PresentationOffset)
+			decodeTime := shift.shiftTime(previous.Timestamp)
+			offset := shift.shiftTime(previous.Timestamp+previous.PresentationOffset) - decodeTime
+			run.addVideo(getFlags(previous.Kind, s.HasThirdLayer), previous.Size, shift.shiftTime(end)-decodeTime, offset)
 		}
 	}
 	for index := range s.Samples {
 		if sample := &s.Samples[index]; sample.Kind.IsVideo() {
 			if previous == nil {
-				run.startTicks = max(sample.Timestamp.Microseconds(), 0)
+				run.startTicks = max(shift.shiftTime(sample.Timestamp).Microseconds(), 0)
 			}
 			addPrevious(sample.Timestamp)
 			placeSample(index)
@@ -138,65 +150,6 @@ func (s *Segment) listVideo(placeSample func(index int)) trackRun {
 		run.entries[0].CompositionTimeOffset = min(run.entries[0].CompositionTimeOffset, 0)
 	}
 	return run
-}
-
-// listAudio fills holes with silence. The previous segment, this one and the next need no common state: each takes
-// the track for interrupted at a boundary that follows the end of the last packet by over protocol.MaxTrackSkew.
-// The earlier segment then fills up to that boundary. Otherwise the next packet's segment fills the hole.
-func (s *Segment) listAudio(placeSample func(index int), placeSilence func()) trackRun {
-	startTicks, isPlaying := s.findAudioStart()
-	timeline := audioTimeline{AudioFormat: s.Audio, endTicks: startTicks}
-	run, silenceTicks := trackRun{trackID: audioTrackID, startTicks: startTicks}, s.Audio.silenceTicks
-	addSilence := func(count int64) {
-		run.addAudio(count, len(s.Audio.silence), silenceTicks)
-		for range count {
-			placeSilence()
-		}
-	}
-	for index := range s.Samples {
-		sample := &s.Samples[index]
-		ticks := s.Audio.convertToTicks(sample.Timestamp)
-		if sample.Kind != protocol.Audio || ticks < 0 || !isPlaying && ticks+silenceTicks < startTicks {
-			continue
-		}
-		if len(run.entries) == 0 { // the fragment can begin at any time, so its first packet is exact
-			silenceCount := min(max(ticks-timeline.endTicks+silenceTicks/2, 0), ticks) / silenceTicks
-			addSilence(silenceCount)
-			timeline.endTicks, run.startTicks = ticks, ticks-silenceCount*silenceTicks
-		}
-		silenceCount, packetTicks := timeline.addPacket(sample)
-		if addSilence(silenceCount); packetTicks > 0 {
-			run.addAudio(1, int(sample.Size), packetTicks)
-			placeSample(index)
-		}
-		isPlaying = true
-	}
-	if s.IsLast {
-		addSilence(timeline.addSilence(s.findPresentationEnd()))
-	} else if !isPlaying || !s.isAudioPlayingAt(timeline.endTicks, s.End) {
-		addSilence(timeline.addSilence(s.End))
-	}
-	return run
-}
-
-func (s *Segment) isAudioPlayingAt(endTicks int64, boundary time.Duration) bool {
-	return endTicks >= s.Audio.convertToTicks(boundary-protocol.MaxTrackSkew)
-}
-
-// findAudioStart returns where the previous segment's audio ends. isPlaying is true if a published packet ends there.
-func (s *Segment) findAudioStart() (ticks int64, isPlaying bool) {
-	for _, sample := range slices.Backward(s.EarlierSamples) {
-		if sample.Kind == protocol.Audio {
-			ticks = s.Audio.convertToTicks(sample.Timestamp) + s.Audio.getPacketTicks(&sample)
-			if s.isAudioPlayingAt(ticks, s.Start) {
-				return max(ticks, 0), true
-			}
-			break
-		}
-	}
-	// All silent segments use one grid, so that they neither overlap nor leave a hole.
-	ticks = max(s.Audio.convertToTicks(s.Start), 0)
-	return ticks - ticks%s.Audio.silenceTicks, false
 }
 
 // findPresentationEnd returns when the picture ends that is presented last.
@@ -214,8 +167,8 @@ func (s *Segment) findPresentationEnd() time.Duration {
 func (l *SegmentLayout) NewBuffer() []byte {
 	buffer := make([]byte, l.BufferSize)
 	copy(buffer, l.header)
-	for _, offset := range l.silenceOffsets {
-		copy(buffer[len(l.header)+int(offset):], l.silence)
+	for offset, silence := range l.silentPackets {
+		copy(buffer[len(l.header)+offset:], silence)
 	}
 	for index, header := range l.eventHeaders {
 		copy(buffer[l.DataOffsets[index]-eventHeaderSize:], header)

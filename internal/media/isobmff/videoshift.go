@@ -20,8 +20,13 @@ type videoShift struct {
 }
 
 func (s *videoShift) getShift(timestamp time.Duration) time.Duration {
-	maxChange := (max(timestamp-s.start, 0) / shiftSlopeDivisor).Truncate(time.Microsecond)
-	return s.previous + min(max(s.target-s.previous, -maxChange), maxChange)
+	return limitShift(s.target, s.previous, timestamp-s.start)
+}
+
+// limitShift returns the value nearest to shift that can change to or from fixedShift within duration.
+func limitShift(shift, fixedShift, duration time.Duration) time.Duration {
+	maxChange := (max(duration, 0) / shiftSlopeDivisor).Truncate(time.Microsecond)
+	return min(max(shift, fixedShift-maxChange), fixedShift+maxChange)
 }
 
 // followAudio takes the time by which the track plays a packet after its timestamp. It lets a change finish first.
@@ -36,4 +41,34 @@ func (s *videoShift) shiftPicture(timestamp, offset time.Duration) (shiftedTimes
 	s.lastDecode, s.lastPresentation = timestamp, max(s.lastPresentation, timestamp, timestamp+offset)
 	shift := s.getShift(timestamp)
 	return timestamp + shift, offset + s.getShift(timestamp+offset) - shift
+}
+
+// segmentShift is the videoShift of a Segment. All its packets are known, so a change is complete when the packet
+// that needs it plays. The zero value shifts nothing.
+type segmentShift struct {
+	// initial is the previous segment's final shift, which lasts until its last presentation time.
+	initial shiftPoint
+	targets []shiftPoint
+}
+
+type shiftPoint struct{ timestamp, shift time.Duration }
+
+// followAudio takes the time by which the track plays the packet with timestamp late.
+func (s *segmentShift) followAudio(timestamp, delay time.Duration) {
+	current := s.initial
+	if len(s.targets) > 0 {
+		current = s.targets[len(s.targets)-1]
+	}
+	if (delay - current.shift).Abs() > maxSyncError {
+		s.targets = append(s.targets, shiftPoint{timestamp, delay.Round(time.Microsecond)})
+	}
+}
+
+// shiftTime returns a decode or presentation time in the segment. It keeps their order.
+func (s *segmentShift) shiftTime(timestamp time.Duration) time.Duration {
+	shift := s.initial.shift
+	for _, target := range s.targets {
+		shift = limitShift(shift, target.shift, target.timestamp-timestamp)
+	}
+	return timestamp + limitShift(shift, s.initial.shift, timestamp-s.initial.timestamp)
 }

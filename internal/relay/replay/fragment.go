@@ -16,6 +16,9 @@ import (
 // earlierFrameCount spans what isobmff.Segment needs of its EarlierSamples, at up to 120 pictures per second.
 const earlierFrameCount = 2 * uint32(protocol.MaxTrackSkew/time.Second) * (protocol.MaxAudioFrameRate + 120)
 
+// anchorFrameCount is the number of frames at the start of a run in which findAudioAnchor looks for a packet.
+const anchorFrameCount = 256
+
 // fragment is a packaged segment. An initialization segment has no samples.
 type fragment struct {
 	// The capacity of content also holds the data of the frames that the segment omits.
@@ -93,6 +96,11 @@ func (p *plan) packageSegment(
 		EarlierSamples: samples[:earlierCount], Samples: samples[earlierCount:],
 		Audio: audio, IsFirst: form.isFirst, IsLast: form.isLast, HasThirdLayer: epoch.Descriptor.Config.HasThirdLayer(),
 	}
+	if audio != nil && epoch.Descriptor.Config.HasAudio() {
+		if described.AudioAnchor, err = p.findAudioAnchor(ctx, epoch, segment); err != nil {
+			return nil, err
+		}
+	}
 	layout, err := described.LayOut()
 	if err != nil {
 		return nil, err
@@ -137,8 +145,7 @@ func (p *plan) describeSamples(
 	config := &epoch.Descriptor.Config
 	unread := record.Range{First: segment.First + uint32(len(firstBatch)), Last: segment.Last}
 	if addsEarlier {
-		run := epoch.Frames[slices.IndexFunc(epoch.Frames, func(run record.Range) bool { return run.Last >= segment.First })]
-		unread.First, firstBatch = segment.First-min(segment.First-run.First, earlierFrameCount), nil
+		unread.First, firstBatch = segment.First-min(segment.First-epoch.findRunStart(segment), earlierFrameCount), nil
 	}
 	for index := range firstBatch {
 		samples = append(samples, isobmff.DescribeSample(codec.FindName(config.Codec), &firstBatch[index].Frame))
@@ -148,6 +155,32 @@ func (p *plan) describeSamples(
 	}
 	indexed, err := p.service.fetchSamples(ctx, p, segment.Epoch, unread)
 	return append(samples, indexed...), err
+}
+
+// findRunStart returns the first of the consecutive frames that include segment.
+func (e *plannedEpoch) findRunStart(segment *protocol.Segment) uint32 {
+	return e.Frames[slices.IndexFunc(e.Frames, func(run record.Range) bool { return run.Last >= segment.First })].First
+}
+
+// audioAnchor is a cached isobmff.Segment.AudioAnchor.
+type audioAnchor struct{ timestamp time.Duration }
+
+func (*audioAnchor) getMemorySize() int64 { return 8 }
+
+// findAudioAnchor returns the isobmff.Segment.AudioAnchor of segment. It depends on no later frame.
+func (p *plan) findAudioAnchor(ctx context.Context, epoch *plannedEpoch, segment *protocol.Segment) (time.Duration, error) {
+	first := epoch.findRunStart(segment)
+	sequences := record.Range{First: first, Last: first + min(segment.Last-first, anchorFrameCount-1)}
+	key := cacheKey{p.key, fmt.Sprintf("%d-%d-%d-anchor", epoch.Epoch, sequences.First, sequences.Last)}
+	anchor, release, err := acquireCached(ctx, p.service.cache, key, func() (*audioAnchor, error) {
+		samples, err := p.service.fetchSamples(p.service.ctx, p, epoch.Epoch, sequences)
+		return &audioAnchor{isobmff.FindAudioAnchor(samples)}, err
+	})
+	if err != nil {
+		return 0, err
+	}
+	defer release()
+	return anchor.timestamp + epoch.shift, nil
 }
 
 // acquireInitialization returns the initialization segment that is derived from segment.

@@ -19,7 +19,7 @@ const (
 	maxSharedCacheAge = 10 * time.Minute
 	// maxWriteSize is what a slow viewer must read within the server's timeout for one write.
 	maxWriteSize = 1 << 20
-	// packagingVersion ends the ETag of each file and initialization segment. It rises when a release changes their bytes.
+	// packagingVersion ends the ETag of each file and segment. It rises when a release changes their bytes.
 	packagingVersion = "-v2"
 )
 
@@ -108,9 +108,9 @@ func (e *exchange) serveSegment(name string) error {
 	if err != nil {
 		return err
 	}
-	acquire, entityTag := e.acquireFragment, name
+	acquire, entityTag := e.acquireFragment, name+packagingVersion
 	if resource.isInitialization {
-		acquire, entityTag = e.service.acquireInitialization, name+packagingVersion
+		acquire = e.service.acquireInitialization
 	}
 	loaded, release, err := acquire(e.request.Context(), view.plan, resource.segment, resource.form)
 	if err != nil {
