@@ -10,7 +10,7 @@ Scheduling, tokens, watching, the ban and the export worked as written. A banned
 
 **Step 6 lost the end of the match.** The ingest node sends an encoder's last burst in real time. `tuvalo end` with the page's `admin` token stopped that at once, so 9 to 15 pictures were
 missing from the recording in four of four runs. None had been reported as saved. With a `publish` token, the command gets `encoder_active` for about 0.9 s, and
-three of three recordings were complete. The manual now uses that token. An `admin` token still does not wait for an ingest node whose encoder has left.
+three of three recordings were complete. [Both tokens now wait](rtmp-ingest.md#the-last-frames-before-an-end-request).
 
 ## The delay
 

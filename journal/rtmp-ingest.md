@@ -46,6 +46,39 @@ A refusal has the code `NetStream.Publish.Rejected`. OBS's librtmp logs the desc
 - **Acknowledgements are sent only to a client that sets a window.** Data that reaches a closed socket causes a reset, which would discard the end of the stream.
 - **Unsaved frames share 40% of the memory.** A publisher may keep 64 MiB, so an archive outage would otherwise take 6.4 GiB for 100 streams, and end their live video.
 
+## The last frames before an end request
+
+[An independent check](final-features-check.md) lost 9 to 15 pictures when `tuvalo end` with an `admin` token followed ffmpeg's exit. The request fenced the epoch at once.
+
+The node does not hold half a second in steady state: the latency below is 4 ms. x264 emits its whole lookahead at the end of its input, and the pacer sends that
+burst in real time. So the loss grew with the lookahead, and with a file that is sent without `-re`. The rejected options were judged from the code.
+
+| Option | Result |
+|---|---|
+| Flush when the encoder disconnects | It only narrows the race with the request. A short file would reach live viewers as one burst, and a full queue hides the disconnection |
+| Wait before the request commits anything | A publisher could restart the wait for ever by taking a new epoch |
+| Wait after `end_requested` | That state closes the ledger, so the last frames would not be saved |
+| **Commit `end_pending`, wait up to 3 s for the encoder to leave, and then commit `end_requested`** | New encoders are refused from the start, saving continues, and any coordinator completes it |
+
+A `publish` token waits as long, but commits nothing first, because it may be refused. While an ingest node has a backlog of over 1 s, it polls `publishable` twice
+a second, and `match_ended` makes it flush. Its queue then bypasses the rate limiter, which would have admitted only about 800 pictures in time.
+
+These are the pictures in the export, with ffmpeg over RTMPS on loopback. The first two rows had three runs, and the others one.
+
+| Source and token | Before | After | Duration of `tuvalo end` |
+|---|---|---|---|
+| 180 pictures from x264 `veryfast`, `admin` | 164, 167, 167 | 180 | 0.8 to 0.9 s |
+| The same, `publish` | `encoder_active` | 180 | 0.8 to 1.0 s |
+| A lookahead of 120 pictures, `admin` | 63 | 180 | 0.4 s |
+| A file of 1,500 pictures without `-re`, `admin` | 14 | 1,500 | 0.6 s |
+| `tuvalo publish` that keeps sending, `admin` | | | 3.2 s instead of 0.1 s |
+
+A short file without `-re` can arrive whole before the node has its first grant. In one of six runs, the request then cancelled the schedule, and the stream was refused.
+In a cluster with ingest nodes, a cancellation therefore waits 0.5 s first.
+
+The wait has a bound, so an `admin` token still drops what cannot be saved in 3 s, such as the socket buffers of a long file that is sent without `-re`.
+It also drops the frames after a change of format in the backlog, which need a new grant.
+
 ## Capacity
 
 `experiments/rtmp-ingest` pins the node to one core of a shared AMD EPYC virtual machine. The senders, two origins, three archive nodes, a relay and a coordinator share two more.

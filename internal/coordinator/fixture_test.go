@@ -54,6 +54,8 @@ type fixture struct {
 	beforeFence       func()   // runs without mutex
 	archivedEnds      []string // match IDs
 	onFence           func(*protocol.EncoderStatus)
+	// onProbe may change the status of an origin before each probe.
+	onProbe func(*protocol.EncoderStatus)
 }
 
 func startFixture(t testing.TB, spec localcluster.Spec, config Config) *fixture {
@@ -152,6 +154,10 @@ func (f *fixture) answerProbe(ctx context.Context, origin cluster.Node, _, route
 	var partitioned bool
 	f.withState(func() {
 		status, partitioned = f.encoderStatus[origin.ID], origin.ID == f.partitionedOrigin
+		if f.onProbe != nil {
+			f.onProbe(&status)
+			f.encoderStatus[origin.ID] = status
+		}
 		if !partitioned && assignment.Epoch > status.Epoch {
 			status.Epoch, status.Publishing = assignment.Epoch, false
 			if f.onFence != nil {

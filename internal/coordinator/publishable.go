@@ -24,7 +24,7 @@ func (s *server) handleCheckPublishable(request *http.Request, id string) (any, 
 // checkNotEnded returns nil if a match that has started can get another epoch.
 func checkNotEnded(lookup catalog.Lookup) error {
 	switch match := &lookup.Match; {
-	case match.Ending || match.EndRequested:
+	case match.Ending || match.EndPending || match.EndRequested:
 		return protocol.Errorf(protocol.CodeMatchEnded, "match %q is ending; publish under a new match ID", match.Match)
 	case !isPublishable(match):
 		return cmp.Or(lookup.Doubt, protocol.Errorf(protocol.CodeMatchEnded,

@@ -27,6 +27,10 @@ const (
 	saveTimeout = 20 * time.Second
 	// drainDelay lets a node that stops publish the frames that it has received.
 	drainDelay = 2 * time.Second
+	// A backlog of up to maxUnpolledBacklog is saved in the time for which an end request waits. With a longer one,
+	// the node asks every endPollInterval whether the match is ending.
+	maxUnpolledBacklog = time.Second
+	endPollInterval    = 500 * time.Millisecond
 	// checkTimeout is below the time for which OBS waits for the answer to its publish command.
 	checkTimeout = publish.TakeoverTimeout + 4*time.Second
 )
@@ -124,6 +128,7 @@ func (s *server) publishStream(
 		return err
 	}
 	defer frames.Close()
+	go flushOnEndRequest(ctx, frames, func() error { return clusterClient.CheckPublishable(ctx, status.match) })
 	session := &publish.Session{
 		Client: clusterClient, Match: status.match, Source: frames,
 		KeepsOpen: true, GrantTimeout: grantTimeout, SaveTimeout: saveTimeout,
@@ -138,6 +143,19 @@ func (s *server) publishStream(
 	frameCount, savedCount := session.CountFrames()
 	logger.Info("RTMP stream ended", "frame_count", frameCount, "saved_count", savedCount)
 	return err
+}
+
+// flushOnEndRequest runs until ctx ends. A disconnection alone flushes nothing, because viewers would skip the backlog.
+func flushOnEndRequest(ctx context.Context, frames source.StreamSource, checkPublishable func() error) {
+	for wait.Sleep(ctx, endPollInterval) == nil {
+		if frames.MeasureBacklog() <= maxUnpolledBacklog {
+			continue
+		}
+		if err := checkPublishable(); err != nil && protocol.AsError(err).Code == protocol.CodeMatchEnded {
+			frames.Flush()
+			return
+		}
+	}
 }
 
 // classifyError gives the media pipeline's errors the code of bad input.

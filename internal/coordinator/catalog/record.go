@@ -51,7 +51,8 @@ func mergeCopies(match *store.Match, saved *cluster.MatchRecord, replicas []node
 	}
 	completeRecord(&match.MatchRecord, &union)
 	if match.Epoch != previous.Epoch || match.IsFinished() && !previous.IsFinished() {
-		match.RevivedEpoch, match.RequestID, match.Ending, match.EndRequested = match.Epoch, "", false, false
+		match.RevivedEpoch, match.RequestID, match.Ending = match.Epoch, "", false
+		match.EndPending, match.EndRequested = false, false
 	}
 	return !isEqual(&match.MatchRecord, &previous.MatchRecord) || hasDivergedCopy(&match.MatchRecord, replicas)
 }

@@ -30,7 +30,7 @@ type LiveMatch struct {
 	Route atomic.Pointer[string]
 }
 
-// Cache holds the live and scheduled matches, those with EndRequested, a withheld end or an undecided ledger, and the stored nodes.
+// Cache holds the live and scheduled matches, those with an end request, a withheld end or an undecided ledger, and the stored nodes.
 // Without a quorum it keeps its last contents. It is safe for concurrent use.
 type Cache struct {
 	prefix string

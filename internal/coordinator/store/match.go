@@ -24,6 +24,9 @@ type Match struct {
 	EndMark EndMark `json:"end_mark,omitzero"`
 	// ClosingEpoch equals Epoch once a publish request has found no encoder, and may have sealed the epoch.
 	ClosingEpoch uint32 `json:"closing_epoch,omitempty"`
+	// EndPending marks a match whose end request waits for the encoder's last frames. It excludes new encoders,
+	// but leaves the ledgers open. It is then replaced by EndRequested.
+	EndPending bool `json:"end_pending,omitempty"`
 	// EndRequested marks a match whose epoch an end request may have sealed. It is then followed by Ending.
 	EndRequested bool `json:"end_requested,omitempty"`
 	// Ending marks a live match whose epoch has no encoder, and exists only to hold its End.
@@ -48,7 +51,7 @@ type Match struct {
 
 // isCached excludes the ended matches of earlier releases, of which there can be millions, until they get a closing ledger.
 func (m *Match) isCached() bool {
-	return m.IsConfirmed() && (m.State == protocol.MatchLive || m.State == protocol.MatchScheduled || m.EndRequested ||
+	return m.IsConfirmed() && (m.State == protocol.MatchLive || m.State == protocol.MatchScheduled || m.EndPending || m.EndRequested ||
 		m.IsEndWithheld() || m.NeedsDecision() && !m.HasOnlyLegacyLedger() || m.IsSavingUnderAlias())
 }
 
@@ -113,6 +116,7 @@ func (m *Match) prepareWrite() {
 		m.CloseLedger()
 	}
 	m.EndRequested = m.EndRequested && !m.IsFinal()
+	m.EndPending = m.EndPending && !m.EndRequested && !m.IsFinal()
 	if m.Epoch > 0 {
 		m.ScheduleVersion, m.DelayVersion = 0, 0
 	}

@@ -65,10 +65,13 @@ type inputSource struct {
 	filter                         trackFilter
 	warnings                       []string
 
-	mutex   sync.Mutex
-	queue   frameQueue
-	pacer   pacer
-	readErr error // follows the queue; its cause is io.EOF or ErrPipeClosed at the end of the input
+	mutex sync.Mutex
+	queue frameQueue
+	pacer pacer
+	// isFlushing disables the pacer, and the next burstCount pictures also bypass the limiter.
+	isFlushing bool
+	burstCount int
+	readErr    error // follows the queue; its cause is io.EOF or ErrPipeClosed at the end of the input
 }
 
 // InputOptions configures OpenFile.
@@ -144,8 +147,17 @@ type Stream struct {
 	OnWarning      func(message string)
 }
 
+// StreamSource is the Source of a Stream. Its own methods are safe for concurrent use.
+type StreamSource interface {
+	Source
+	// MeasureBacklog returns the time until the newest picture that has arrived is due.
+	MeasureBacklog() time.Duration
+	// Flush makes all frames due at once, and those that arrive later as fast as a match's limits allow.
+	Flush()
+}
+
 // OpenStream is OpenFile for a Stream.
-func OpenStream(ctx context.Context, name string, stream Stream) (Source, error) {
+func OpenStream(ctx context.Context, name string, stream Stream) (StreamSource, error) {
 	s := &inputSource{
 		name: name, queue: frameQueue{maxByteCount: stream.MaxQueuedBytes}, closeInput: stream.Stop, onWarning: stream.OnWarning,
 	}
@@ -155,7 +167,7 @@ func OpenStream(ctx context.Context, name string, stream Stream) (Source, error)
 }
 
 // start runs readFrames, which returns the cause of readErr, and probes its first frames.
-func (s *inputSource) start(ctx context.Context, readFrames func(media.ReadOptions) error) (Source, error) {
+func (s *inputSource) start(ctx context.Context, readFrames func(media.ReadOptions) error) (StreamSource, error) {
 	readCtx, stopReading := context.WithCancel(context.WithoutCancel(ctx))
 	s.openedAt, s.stopReading, s.arrived, s.taken = time.Now(), stopReading, make(chan struct{}, 1), make(chan struct{}, 1)
 	go func() {
@@ -244,6 +256,24 @@ func (s *inputSource) GetOptions() client.PublishOptions {
 	return client.PublishOptions{Config: s.epochStart.Config}
 }
 
+func (s *inputSource) MeasureBacklog() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.queue.video) == 0 {
+		return 0
+	}
+	return s.queue.video[len(s.queue.video)-1].Timestamp + s.pacer.sendOffset - time.Since(s.openedAt)
+}
+
+func (s *inputSource) Flush() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isFlushing { // an origin admits a burst of one whole queue
+		s.isFlushing, s.burstCount = true, len(s.queue.video)
+		wait.Notify(s.arrived)
+	}
+}
+
 func (s *inputSource) Close() {
 	s.stopReading()
 	s.closeInput()
@@ -260,6 +290,7 @@ func (s *inputSource) startEpoch(protocol.Grant) {
 func (s *inputSource) waitForFrame(ctx context.Context, endTimestamp time.Duration) (client.EncodedFrame, error) {
 	var frame client.EncodedFrame
 	var inputErr error
+	var isInBurst bool
 	err := s.waitUntil(ctx, s.arrived, func(now time.Duration) time.Duration {
 		s.skipFrames()
 		if s.queue.isEmpty() {
@@ -275,6 +306,11 @@ func (s *inputSource) waitForFrame(ctx context.Context, endTimestamp time.Durati
 			!canDecoderFollow(s.epochStart.Config, s.queue.describeKeyframe().Config):
 			s.previousEpochStart, s.epochStart = s.epochStart, s.queue.describeKeyframe()
 			inputErr = &InputError{s.name, ErrConfigChanged}
+		case s.isFlushing:
+			frame = s.dequeueFrame(now)
+			if isInBurst = frame.Kind.IsVideo() && s.burstCount > 0; isInBurst {
+				s.burstCount--
+			}
 		default:
 			sendTime, captureTime := s.pacer.scheduleFrame(now, oldest.Timestamp)
 			if sendTime > now {
@@ -285,7 +321,7 @@ func (s *inputSource) waitForFrame(ctx context.Context, endTimestamp time.Durati
 		return now
 	})
 	err = cmp.Or(err, inputErr)
-	if err == nil && frame.Kind.IsVideo() { // the origin admits a whole queue of audio at once
+	if err == nil && frame.Kind.IsVideo() && !isInBurst { // the origin admits a whole queue of audio at once
 		time.Sleep(s.limiter.ReserveFrame(time.Since(s.openedAt), len(frame.Payload)))
 	}
 	return frame, err
