@@ -47,11 +47,14 @@ Opening it after the first frame would spare a slow link about 5 kB. But in `Tes
 
 ## In the simulation
 
-`TestRelayPausesCostNoFrame` has a case for this join. The fault schedules keep their viewers. In a trial in which two thirds of them joined in this way, three of 4,500 schedules failed.
-Each time the viewer had its ticket from HTTP, so the other viewers' timing exposed a fault elsewhere. None was traced, and all three are open.
+Two thirds of the viewers of the random fault schedules join in this way. At first that made three of 4,500 schedules fail. Each time the viewer had
+its ticket from HTTP, so the other viewers' timing only exposed an older bug. All 4,500 pass with these fixes.
 
-| Seed | Violation |
-|---|---|
-| 1236 | A viewer at 387 ms missed a frame. That fits T2 |
-| 1000231 | A viewer at 389 ms missed audio after seven faults |
-| 2440 | A viewer at 47 ms with 1% loss froze for 1.63 s while its relay was throttled. The limit is 1.5 s |
+| Seed | Violation | Cause | Fix |
+|---|---|---|---|
+| 2440 | A viewer at 47 ms froze for 1.63 s while its relay was throttled | Its standby's relay was a child of that relay, and was starved too when it was pinged. It was healthy 160 ms later, but a standby reports only when it is pinged, so the viewer waited 0.8 s and dialed a third relay | The viewer repeats its Ping while the standby is starved, at growing intervals: at most 10 times before it gives that standby up |
+| 1236 | A viewer at 387 ms missed two T1 frames | The padding of its standby shared the link for one round trip, and the relay took that for a saturated link. It excused padding only on a link that it had measured, but beyond 220 ms a joiner asks for it earlier | Beyond 220 ms, a link is reduced after two such round trips |
+| 1000231 | A viewer at 389 ms got no picture in the last 13 s of the run | After a gap, each relay began the audio at the oldest frame that could arrive in the first flight. A later one waited for the second flight and missed its Deadline, so the viewer closed the connection, and the next did the same | After a gap, the first audio frame leaves one more round trip |
+
+The guess that 1236 belonged to T2 was wrong. The model sends each message in a packet of its own, so its first flight is smaller than a relay's. A real
+link needs a lost packet or a smaller initial window for the third case.

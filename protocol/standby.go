@@ -1,5 +1,7 @@
 package protocol
 
+import "time"
+
 // Message types of a viewer's standby connection.
 const (
 	TypeWarmUp MessageType = iota + 48
@@ -10,6 +12,10 @@ const (
 
 // MaxWarmUpBytes is the most padding that one standby gets.
 const MaxWarmUpBytes = 120_000
+
+// EarlyWarmUpRoundTrip is the round trip beyond which a failover to a standby without padding loses frames. A joiner
+// then sends WarmUp before the relay has measured its link, and relies on its latest keyframe's rate.
+const EarlyWarmUpRoundTrip = 220 * time.Millisecond
 
 // WarmUp asks a relay to send padding on a standby, so that TCP's slow start is over
 // before a failover needs the connection.

@@ -144,6 +144,9 @@ func (p *pair) runCommand(command string, arguments []string) {
 		})
 	case "show-status":
 		p.recordEffect("level", p.viewer.Status().Level, "full", p.viewer.Status().IsFull)
+	case "show-ping-count": // NODE
+		isOther := func(message protocol.Message) bool { _, isPing := message.(*protocol.Ping); return !isPing }
+		p.effects = append(p.effects, fmt.Sprint("pings ", len(slices.DeleteFunc(slices.Clone(p.FindOpen(arguments[0]).Received), isOther))))
 	case "announce-peer": // NODE
 		p.FindOpen(arguments[0]).Send(new(protocol.PeerAvailable))
 	case "receive-padding": // NODE

@@ -16,14 +16,13 @@ const (
 	initialWindow = 14_600
 	// A standby's padding delays the frames. It is requested only if they stay younger than maxWarmUpAge.
 	maxWarmUpAge = 1300 * time.Millisecond
-	// Beyond maxColdRoundTrip, a failover to a standby without padding loses frames. A joiner then
-	// cannot wait until the relay has measured its link, and relies on its latest keyframe's rate.
-	maxColdRoundTrip = 220 * time.Millisecond
 	// sharedQueueDelay is the extra round-trip time above which a spare's answer passed
 	// through the same queue as the current connection's frames.
 	sharedQueueDelay = 100 * time.Millisecond
 	// keepaliveInterval lets a viewer notice a dead standby within 10 s.
 	keepaliveInterval = 5 * time.Second
+	// minProbeInterval separates the Pings to a starved standby during a fault.
+	minProbeInterval = 100 * time.Millisecond
 )
 
 var (
@@ -139,10 +138,18 @@ func (s *Session) maintainSpare(now time.Duration, spare *connection) {
 	case !isNeeded && spare.needsWarmUp && s.canWarmUp(now):
 		spare.needsWarmUp = false
 		s.sendOn(spare, &protocol.WarmUp{ByteCount: s.getWarmUpSize()})
-	case isNeeded && spare.pingedAt < s.faultAt, now >= spare.pingedAt+keepaliveInterval:
+	case isNeeded && s.isProbeDue(now, spare), now >= spare.pingedAt+keepaliveInterval:
 		s.sendPing(now, spare)
 		spare.answerDeadline = min(spare.answerDeadline, now+keepaliveInterval)
 	}
+}
+
+// isProbeDue reports whether to ping spare during a fault. A standby reports its state only when it is pinged, and
+// a child of the faulty relay is starved until it has another parent. The interval grows, because all relays may be.
+func (s *Session) isProbeDue(now time.Duration, spare *connection) bool {
+	isStarved := spare.isStandby && spare.state >= protocol.StateStarved && spare.heardAt >= spare.pingedAt
+	return spare.pingedAt < s.faultAt ||
+		isStarved && now >= spare.pingedAt+max(minProbeInterval, (spare.pingedAt-s.faultAt)/2)
 }
 
 // getWarmUpSize returns the padding that opens a standby's congestion window to 1.5 times the stream's bitrate.
@@ -154,7 +161,7 @@ func (s *Session) getWarmUpSize() int {
 // canWarmUp reports whether padding is useful, and whether the link is fast and has time for it.
 func (s *Session) canWarmUp(now time.Duration) bool {
 	byteCount, linkKbps := s.getWarmUpSize(), s.linkKbps
-	if linkKbps == 0 && s.current.clock.MinRTT() > maxColdRoundTrip {
+	if linkKbps == 0 && s.current.clock.MinRTT() > protocol.EarlyWarmUpRoundTrip {
 		linkKbps = s.playback.keyframeKbps
 	}
 	return s.current.level == protocol.LevelFull && byteCount > initialWindow && linkKbps > s.bitrateKbps &&

@@ -13,6 +13,8 @@ import (
 // in the order of their sequences.
 type audioSelector struct {
 	isEnabled bool
+	// hasGap is true once a frame was dropped.
+	hasGap bool
 	// index is the ring index of the next frame to consider.
 	index    int64
 	wakeTime time.Duration
@@ -42,8 +44,10 @@ func (s *Subscriber) selectAudioFrame(now time.Duration, snapshot *ring.Snapshot
 		case s.precedesJoin(now, frame):
 		case !s.isAudioLate(now, frame):
 			return frame
-		case s.drops != nil:
-			s.drops[DropAudio]++
+		default:
+			if a.hasGap = true; s.drops != nil {
+				s.drops[DropAudio]++
+			}
 		}
 	}
 	return nil
@@ -77,6 +81,11 @@ func (s *Subscriber) precedesJoin(now time.Duration, frame *ring.Frame) bool {
 
 // isAudioLate drops a viewer's frame without waiting for its expiry, at which the next one would be late too.
 func (s *Subscriber) isAudioLate(now time.Duration, frame *ring.Frame) bool {
+	if s.audio.hasGap && !s.relay && s.link.SentBytes == 0 {
+		// After a gap, the backlog would begin at its deadline on every connection. A frame that waits for TCP's second
+		// flight would then expire, and the viewer would reconnect forever.
+		now += s.link.RoundTrip
+	}
 	return now+s.getBackfillTime(now, frame) >= s.getExpiryTime(frame) ||
 		!s.relay && !s.awaitsAck(now, frame) && !s.arrivesInTime(now, frame)
 }

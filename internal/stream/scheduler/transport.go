@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/stream/estimator"
+	"tuvalo.example/spectator/protocol"
 )
 
 // journal/driving-tcp.md has the measurements behind these constants.
@@ -88,6 +89,8 @@ type transportEstimate struct {
 	// The link has been saturated since saturationTime, when it had delivered saturationOffset bytes.
 	saturationTime   time.Duration
 	saturationOffset int
+	// wasSlow is true if the link delivered less than the stream in its previous saturated round trip.
+	wasSlow bool
 }
 
 // NeedsTransportState reports whether the driver should call SetTransportState before Next.
@@ -206,14 +209,18 @@ func (s *Subscriber) checkSaturation(now time.Duration) {
 	isSaturated := !s.relay && (overflowsPaced || isQueueOwn && t.showsQueue())
 	switch {
 	case !isSaturated || t.latest.PendingBytes < estimator.MinFlightSize || now < s.link.GetFlightStart(now):
-		t.saturationTime = estimator.DistantPast // a link that was idle delivers nothing in its first round trip
+		// A link that was idle delivers nothing in its first round trip.
+		t.saturationTime, t.wasSlow = estimator.DistantPast, false
 	case elapsed > t.latest.MinRoundTrip:
 		// A link that was not polled for longer may have been idle.
 		byteRate := float64(offset-t.saturationOffset) / elapsed.Seconds()
-		if elapsed < 2*t.latest.RoundTrip && byteRate < estimator.LowerBoundRatio*s.streamRate {
+		isSlow := elapsed < 2*t.latest.RoundTrip && byteRate < estimator.LowerBoundRatio*s.streamRate
+		// A distant joiner's standby gets its padding before the link is measured. That fills at most one round trip.
+		mayHoldPadding := t.latest.MinRoundTrip > protocol.EarlyWarmUpRoundTrip && !overflowsPaced
+		if isSlow && (t.wasSlow || !mayHoldPadding) {
 			s.state, s.slowTime = stateReduced, s.tuning.MaxSlowTime
 		}
-		t.saturationTime, t.saturationOffset = now, offset
+		t.saturationTime, t.saturationOffset, t.wasSlow = now, offset, isSlow
 	}
 }
 

@@ -55,6 +55,7 @@ type viewer struct {
 
 func (w *world) startViewer(index int) {
 	v, bitrate := &viewer{isFast: index >= w.weakViewerCount}, float64(w.bitrateKbps+w.audioKbps)
+	v.joinsInOneConnection = index%3 != w.httpTicketResidue
 	config := subscription.Config{
 		Timing: subscription.ViewerTiming, Seed: w.random.Uint64(), AcceptsReordering: w.hasBFrames,
 		Audio: w.audioKbps > 0 && index != w.viewerCount-2, // one viewer declares no tracks

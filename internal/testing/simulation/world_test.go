@@ -75,8 +75,10 @@ type world struct {
 	maxNodeDelay                 time.Duration
 	relayIDs, originIDs          []string
 	viewerCount, weakViewerCount int
-	hasIsolatedFaults            bool
-	faults                       []faultInterval
+	// A viewer whose index modulo 3 is httpTicketResidue requests its ticket over HTTP. The others join in one connection.
+	httpTicketResidue int
+	hasIsolatedFaults bool
+	faults            []faultInterval
 	// falseDeathProbability is the chance that a relay's view lists a given live relay as dead.
 	falseDeathProbability float64
 	// reportsDeaths makes views list dead nodes as dead.
@@ -142,7 +144,8 @@ func newWorld(seed uint64) *world {
 		bitrateKbps: drawItem(random, 250, 800, 2500), gopLength: frameRate * drawItem(random, 1, 2, 2, 10),
 		relayFanout: drawItem(random, 1, 2, 2, 12), maxNodeDelay: time.Duration(drawItem(random, 1, 1, 5, 20)) * time.Millisecond,
 		viewerCount: 6, weakViewerCount: drawItem(random, 2, 2, 2, 5), falseDeathProbability: 0.2,
-		processes: map[string]*process{}, partitions: map[string]partition{}, relays: map[string]*relay{},
+		httpTicketResidue: [...]int{2, 2, 1, 1, 0}[seed%5],
+		processes:         map[string]*process{}, partitions: map[string]partition{}, relays: map[string]*relay{},
 		origins: map[string]*origin{}, encoders: map[uint32]*encoder{}, placer: topology.NewPlacer(seed),
 		violations: map[violation]string{}, totals: map[string]int{},
 	}

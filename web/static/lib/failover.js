@@ -25,6 +25,8 @@ const INITIAL_WINDOW = 14600;
 const MAX_WARM_UP_AGE = 1300 * MILLISECOND;
 /** Lets a viewer notice a dead standby within 10 s. */
 const KEEPALIVE_INTERVAL = 5 * SECOND;
+/** Separates the Pings to a starved standby during a fault. */
+const MIN_PROBE_INTERVAL = 100 * MILLISECOND;
 /** An idle link delays a Pong by at most this. */
 const MAX_IDLE_DELAY = 30 * MILLISECOND;
 /** The peak gap shrinks by 100 ms in every 3.2 s. */
@@ -241,11 +243,22 @@ export class Failover {
     if (byteCount > 0) {
       spare.needsWarmUp = false;
       this.#transport.send(spare.id, { type: 'WarmUp', byte_count: byteCount });
-    } else if ((isNeeded && spare.pingedAt < this.faultAt) || now >= spare.pingedAt + KEEPALIVE_INTERVAL) {
+    } else if ((isNeeded && this.#isProbeDue(now, spare)) || now >= spare.pingedAt + KEEPALIVE_INTERVAL) {
       this.#transport.send(spare.id, { type: 'Ping', client_time: now });
       spare.pingedAt = now;
       spare.answerDeadline = Math.min(spare.answerDeadline, now + KEEPALIVE_INTERVAL);
     }
+  }
+
+  /**
+   * A standby reports its state only when it is pinged, and a child of the faulty relay is starved until it has
+   * another parent. The interval grows, because all relays may be.
+   * @param {number} now @param {RelayConnection} spare
+   */
+  #isProbeDue(now, spare) {
+    const isStarved = spare.isStandby && spare.state >= SourceState.STARVED && spare.heardAt >= spare.pingedAt;
+    const interval = Math.max(MIN_PROBE_INTERVAL, (spare.pingedAt - this.faultAt) / 2);
+    return spare.pingedAt < this.faultAt || (isStarved && now >= spare.pingedAt + interval);
   }
 
   /** Only an answer since the fault began shows that the viewer's own link works. @param {RelayConnection} spare */
