@@ -91,6 +91,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [Keyframe requests: a byte budget on top of the 500 ms limit](keyframe-requests.md)
 - [Bitrate control: count unknown viewers against a change, and probe in small steps](bitrate-control.md)
 - [Encoders on slow uplinks](encoder-uplinks.md)
+- [A relay on a host that withholds CPU time](stalling-relay.md)
 - [Senders that crash or hang](stalled-encoders.md)
 - [The cost of a small frame between encoder and archive](origin-cost.md)
 - [Publishing what a player shows of a file](input-containers.md)
@@ -494,7 +495,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [BP47: A relay that returned briefly let a minority lower the bitrate](bp47-brief-return-of-a-relay.md)
 - [BP48: Still pictures kept a viewer from recovering](bp48-still-pictures-prevent-recovery.md)
 - [BP2 (narrowed): frames arrive late on slow links](bp2-late-frames.md)
-- [BP7 (open): a failover to nearly full relays costs frames](bp7-failover-to-full-relays.md)
+- [BP7: a failover to nearly full relays cost frames](bp7-failover-to-full-relays.md)
 - [BP30 (open): distant viewers with packet loss miss frames](bp30-distant-lossy-viewers.md)
 - [BP31 (open): a keyframe that takes 2 s on a fast link costs its GOP](bp31-keyframe-exceeds-link.md)
 - [BP53: one lost packet cost a nearby joiner its first GOP](bp53-joiner-with-packet-loss.md)

@@ -13,7 +13,7 @@ the shaper had dropped 59 packets, and the relay was `full` with 9 of the 24 vie
 
 **Cost.** Relays must reach the public listeners of coordinators and origins, or else need `--max-egress-mbps`.
 
-A policer that viewers fill gradually remains. `TestKnownBugBP5PolicerThatFillsGraduallyAdmitsViewersThatDoNotFit` shows it in the fluid model, and is expected to fail.
+A policer that viewers fill gradually remained, and is [partly fixed](#refusing-on-unqueued-losses).
 
 ## A failed attempt at the gradual policer
 
@@ -32,3 +32,23 @@ The real runs are those of [the earlier measurement](policer-detection.md#a-poli
 The last two rules fix the fluid model, but not the real case. The probable reason is that the model has no bucket, whereas a real one and TCP's pacing absorb the keyframes until the link is nearly full.
 Both also fail `TestLossesAfterEachKeyframeSetNoLimit`, because keyframes that overflow the viewers' own queues look the same. Neither was kept.
 A future fix must therefore be judged on real TCP, and not only by the expected failure.
+
+## Refusing on unqueued losses
+
+The failed attempt could not tell keyframes that overflow the viewers' own queues from a policer. [An earlier rule](policer-detection.md#options) could, by counting only losses within
+10 ms of the least round trip, but it missed policers on a busy host. Missing one is harmless for a rule that only refuses, so both now exist: the strict one stops
+admission at the present demand, and the loose one measures the rate and sheds.
+
+Each cell is one run with kernel links, a policer of 100 Mbit/s, 20 early viewers and 60 later ones. 33 fit with headroom. There is no second relay.
+
+| Rule | One match, bucket of 1 MB | One match, 200 kB | 20 matches, 1 MB | `own_links` |
+|---|---|---|---|---|
+| Unchanged | 46 admitted, 15 shed, 6,047 frames missed | Not run | Not run | Not run |
+| Two windows of unqueued losses set a limit | 29 admitted, none missed | 24 admitted, none missed | 43 admitted, 12 shed, 5,996 missed | Fails: 52 viewers on a relay, where 55 are expected |
+
+The wrong guess was that 10 ms always separates the cases. One keyframe overflowed 30 short queues, which had drained before the next reading of any socket. Later keyframes
+showed their queue. So the first suspicion lasts only until the next keyframe, and only one that recurs sets a lasting limit.
+
+**Smooth traffic remains.** With 20 matches, no packet was lost until the 41st viewer, on a link that carries 38. Until its bucket is empty, a policer
+and an unlimited link give the same history, so no rule can refuse those viewers. The expected failure now shows this case, and
+`TestKeyframesStopAdmissionBeforeAPolicerIsFull` the other.

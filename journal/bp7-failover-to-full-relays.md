@@ -1,4 +1,4 @@
-# BP7 (open): a failover to nearly full relays costs frames
+# BP7: a failover to nearly full relays cost frames
 
 **Found by** the scenarios `crowded_failover` and `loaded_failover`, which lose frames in up to half of their runs.
 
@@ -6,7 +6,34 @@
 
 **Attempt.** Admitting every resuming viewer and pausing handshakes later [lost more frames](admission-order.md#against-the-release-and-a-looser-limit), and was not kept.
 
-**Test.** `TestKnownBugBP7NearlyFullRelayRefusesResumingViewersThatItCouldServe` is expected to fail.
+**Fix.** The CPU's estimate no longer refuses or revokes standbys. A Resume is judged instead, against the cost at five writes per second.
+
+**Test.** `TestNearlyFullNodeTakesTheResumingViewersThatItCanServe` and `TestCPUKeepsEveryStandbyAndRefusesOnlyTheSurplusAtItsResume`.
+
+## Standbys were the limit
+
+A throwaway build logged each relay's load every 250 ms. The workload is `main_job` with two relays and 2,100 viewers, so that one core on kernel links gets them all.
+
+| | `88be0893` | With the fix |
+|---|---|---|
+| Standbys on the survivor before the kill, of about 1,100 | 710 | 1,100 |
+| Its viewers 0.5 s after the kill | 1,717 | 2,020 |
+| Fast frames missed | 46,810 | 0 |
+| Fast viewers' longest freeze, in s | 14.1 | 1.2 |
+| Their p99 frame age, in ms | 255 | 407 |
+
+Before the kill, the survivor estimated a utilization of 0.48 to 0.62 and promised room up to 1. The estimate then rose by a quarter, because resumed viewers
+catch up, and it revoked 152 standbys whose Resume was on its way. Everybody without one needed a handshake, of which a core with a queue of 270 ms does 30 per second.
+The earlier attempt had changed what happens after that handshake, and so could not help. Beyond a wait of 300 ms, more latency saves almost no CPU, because the bytes remain, and viewers leave after 500 ms of silence.
+
+A standby whose relay is beyond a utilization of 1.1 now answers `starved`. A viewer that still has a source, such as one that was asked to move, then stays where it is.
+
+**A CPU quota is a poor small copy.** With a quarter of a core, the pause between handshakes stays the same, so they take four times their share. A survivor there fell from 1,016 to 625 viewers.
+
+## Full tickets
+
+A relay at a utilization of 0.55 had handshakes waiting for 230 to 520 ms while a crowd arrived, and its tickets said that the service was full. Each such viewer waited about 4 s,
+and then needed one or two more handshakes. Tickets now say so from 800 ms, or from 300 ms at a utilization of 0.8. A viewer who can stay on the connection of its request is served regardless.
 
 ## `wide_tree`
 

@@ -149,7 +149,9 @@ func (g *Gateway) issueFromSnapshot(latest *receivedSnapshot, ticketRequest join
 		return protocol.Ticket{}, false
 	}
 	// Ticket requests are spread over all relays, so this one's backlog stands for theirs, before any report shows it.
-	ticket.Full = ticket.Full || g.hasJoinBacklog()
+	// A viewer that stays on its connection has passed that backlog, and would only join it again.
+	isServedHere := ticket.Relays[0].Node == ticketRequest.PreferredRelay
+	ticket.Full = ticket.Full || !isServedHere && g.hasJoinBacklog()
 	ticket.Stale = !latest.isNewerThan(maxSnapshotAge) || latest.MayLackRecords
 	g.ticketCount.Inc()
 	return ticket, true

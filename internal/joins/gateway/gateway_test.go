@@ -183,6 +183,19 @@ func TestTicketIsFullOnlyDuringAJoinBacklog(t *testing.T) {
 	}
 }
 
+func TestJoinBacklogDoesNotRefuseAViewerThatStaysOnItsConnection(t *testing.T) {
+	f := newFixture(t)
+	f.setSnapshot(0)
+	f.hasBacklog.Store(true)
+	subscribe := &protocol.Subscribe{Match: "final", Token: f.mintToken(auth.ScopeWatch), Ticket: new(protocol.TicketOptions)}
+	for _, carriesMatch := range []bool{true, false} {
+		ticket := testenv.Must(f.IssueTicket(subscribe, func(auth.VerifiedToken) bool { return carriesMatch }))(t)
+		if ticket.Full == carriesMatch {
+			t.Errorf("with carriesMatch = %v, ticket = %+v", carriesMatch, ticket)
+		}
+	}
+}
+
 func TestPeerIsAnnouncedWhenTheRelayStopsBeingAlone(t *testing.T) {
 	f, announcementCount := newFixture(t), 0
 	f.OnPeerAvailable = func() { announcementCount++ }

@@ -17,6 +17,10 @@ const (
 	// memoryResetLevel is the memory utilization at which slow viewers are reset. It is
 	// below 1, so that slow sockets alone do not keep new viewers out.
 	memoryResetLevel = 0.75
+	// A join can wait for two key exchanges before its first frame, which must take less than 2 s.
+	maxJoinDelay = 800 * time.Millisecond
+	// From nearlyFullUtilization on, the viewers behind a wait of nearlyFullJoinDelay probably take the remaining room.
+	nearlyFullUtilization, nearlyFullJoinDelay = 0.8, 300 * time.Millisecond
 	// rateChangeDivisor keeps changes below 1/16 away from the controller.
 	rateChangeDivisor = 16
 
@@ -25,7 +29,7 @@ const (
 
 func getLimits(config Config, environment Environment, descriptorLimit int) overload.Limits {
 	limits := overload.Limits{
-		CoreCount: environment.CoreCount, ViewerCount: int64(config.MaxViewers),
+		CoreCount: environment.ReadCoreCount(), ViewerCount: int64(config.MaxViewers),
 		MemoryBytes:     int64(config.SocketMemoryMiB) << 20,
 		DescriptorCount: int64(viewerDescriptorShare * float64(descriptorLimit)),
 		EgressRate:      int64(config.MaxEgressMbps) * bytesPerMegabit,
@@ -58,6 +62,16 @@ func (e *Engine) HasRoomForMatch() bool {
 	matchCount := len(e.streams) - 1 // without standbyStream
 	e.mutex.Unlock()
 	return e.Controller.HasRoomForMatch(matchCount)
+}
+
+// HasJoinBacklog reports whether a further viewer should wait for its turn instead of connecting. That costs it
+// seconds, so a node with room prefers a queue of handshakes.
+func (e *Engine) HasJoinBacklog() bool {
+	return isJoinBacklog(e.Listeners.GetHandshakeDelay(), e.status.Load().GetUtilization())
+}
+
+func isJoinBacklog(handshakeDelay time.Duration, utilization float64) bool {
+	return handshakeDelay >= maxJoinDelay || handshakeDelay >= nearlyFullJoinDelay && utilization >= nearlyFullUtilization
 }
 
 // updateReservation follows the stream's rate. A struggling viewer needs only its link's.

@@ -83,8 +83,8 @@ func TestViewerThatTheNodeSlowedIsNotStruggling(t *testing.T) {
 	// An engine without a monitor keeps the status that the test sets.
 	m.engine = NewVirtual("relay-0", clock.Now).Engine
 	defer func() { m.engine = f.engine }()
-	for expectedCount, state := range []overload.State{overload.Overloaded, overload.Full} {
-		m.engine.status.Store(&overload.Status{State: state})
+	for expectedCount, hasDelayedViewers := range []bool{true, false} {
+		m.engine.status.Store(&overload.Status{State: overload.Full, HasDelayedViewers: hasDelayedViewers})
 		m.nextStatusTime = 0
 		m.pollStatus(now+scheduler.StallTimeout/2, f.stream.ring.Snapshot())
 		requireEqual(t, "struggling viewers", f.stream.Audience().StrugglingCount, expectedCount)

@@ -55,8 +55,10 @@ type Environment struct {
 	NodeID  string
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
-	// CoreCount is a fraction under a CPU quota. With 0, it is GOMAXPROCS.
-	CoreCount float64
+	// ReadCoreCount returns a fraction under a CPU quota. If it is nil, the engine follows GOMAXPROCS.
+	ReadCoreCount func() float64
+	// MaxCoreCount is what GOMAXPROCS can rise to when the quota does, or 0.
+	MaxCoreCount int
 	// DeviceMbps is the speed of the device through which subscribers connect, or 0.
 	DeviceMbps int
 	// CheckSubject says why a subject that ListenerConfig.Authorize has returned may no longer watch. It must not block.

@@ -85,7 +85,9 @@ func New(config Config, environment Environment) (*Engine, error) {
 	if config.CoalesceDelay < 0 || config.CoalesceDelay > maxCoalesceDelay {
 		return nil, fmt.Errorf("--coalesce-delay is %v; expected 0 to %v", config.CoalesceDelay, maxCoalesceDelay)
 	}
-	environment.CoreCount = cmp.Or(environment.CoreCount, float64(runtime.GOMAXPROCS(0)))
+	if environment.ReadCoreCount == nil {
+		environment.ReadCoreCount = func() float64 { return float64(runtime.GOMAXPROCS(0)) }
+	}
 	e := newEngine(config, environment, runtime.GOMAXPROCS(0), clock.Now)
 	if err := e.pool.start(); err != nil {
 		e.pool.stop()
@@ -96,7 +98,7 @@ func New(config Config, environment Environment) (*Engine, error) {
 	for index := range ProbePeerCount {
 		e.tasks.Go(func() { e.runProbes(index) })
 	}
-	e.tasks.Go(func() { e.runMonitor(environment.CoreCount) })
+	e.tasks.Go(func() { e.runMonitor(environment.ReadCoreCount) })
 	return e, nil
 }
 
@@ -115,18 +117,19 @@ func newEngine(config Config, environment Environment, coreCount int, readClock 
 	}
 	e.drainTime.Store(int64(scheduler.Never))
 	e.ctx, e.cancel = context.WithCancel(context.Background())
-	for index := range coreCount {
+	for index := range max(coreCount, environment.MaxCoreCount) {
 		table, w := &sessionTable{loopIndex: index, workArrived: make(chan struct{}, 1)}, new(workspace)
 		e.workspaces = append(e.workspaces, w)
 		e.pool.loops = append(e.pool.loops, &loop{engine: e, table: table, workspace: w})
 	}
+	e.pool.setActiveCount(coreCount)
 	e.standbyStream = e.NewStream("", StreamHooks{})
 	e.Listeners = listener.NewServer(listener.Environment{
 		NodeID: e.nodeID, Logger: e.logger, Controller: e.Controller, CoreCount: coreCount, ReadClock: readClock,
 		GetQueueDelay: e.getQueueDelay, CountSpareDescriptors: e.countSpareDescriptors,
 	})
 	e.status.Store(new(overload.Status))
-	e.updateController(readClock())
+	e.updateController(readClock(), 0)
 	return e
 }
 
@@ -162,7 +165,7 @@ func (e *Engine) GetLoad() cluster.Load {
 	work, _ := e.sumWork()
 	load := cluster.Load{
 		Utilization: status.GetUtilization(), CoreCount: runtime.GOMAXPROCS(0),
-		Full: status.State >= overload.Full || e.Listeners.HasJoinBacklog(), Overloaded: status.State == overload.Overloaded,
+		Full: status.State >= overload.Full || e.HasJoinBacklog(), Overloaded: status.State == overload.Overloaded,
 		ViewerCount: status.ViewerCount, Standbys: e.Controller.CountStandbys(), Drops: map[string]uint64{},
 		EgressBytes:   work[overload.Bytes] + e.Listeners.GetStatistics().SentBytes,
 		SpareByteRate: e.Listeners.HTTP.GetSpareRate(),

@@ -5,6 +5,7 @@ import (
 
 	"tuvalo.example/spectator/internal/netio/rawsocket"
 	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/node/utilization"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -46,7 +47,7 @@ func (l *loop) run() {
 		}
 		if drained := l.runSessions(now); drained {
 			l.waitForWork(timer)
-		} else if l.engine.pool.idleLoopCount.Load() == 0 && l.shouldYield(now, l.engine.Listeners.GetHandshakeDelay()) {
+		} else if !l.engine.pool.hasIdleCore() && l.shouldYield(now, l.engine.Listeners.GetHandshakeDelay()) {
 			l.yielder.Yield()
 			l.lastYieldTime = clock.Now()
 		}
@@ -86,7 +87,7 @@ func (l *loop) runSessions(start time.Duration) (drained bool) {
 		l.table.prefetchNextSession()
 		l.runSlot(now, index)
 	}
-	l.workspace.busyTime.Add(int64(now - start))
+	l.workspace.busyTime.Add(int64(min(now-start, utilization.MinStall))) // the monitor counts a stall
 	l.workspace.queueDelay.Store(int64(l.table.queue.getLiveDelay(now)))
 	return drained
 }

@@ -15,9 +15,18 @@ const sessionsPerLoopStep = 16
 // loopPool spreads sessions over one event loop per core.
 type loopPool struct {
 	loops []*loop
-	// While idleLoopCount is not 0, other goroutines have a core and no loop yields.
-	idleLoopCount atomic.Int64
-	goroutines    sync.WaitGroup
+	// New sessions go to the first activeCount loops. The others exist because a CPU quota can rise.
+	activeCount, idleLoopCount atomic.Int64
+	goroutines                 sync.WaitGroup
+}
+
+func (p *loopPool) setActiveCount(coreCount int) {
+	p.activeCount.Store(int64(min(coreCount, len(p.loops))))
+}
+
+// hasIdleCore reports whether other goroutines have a core, so that no loop needs to yield.
+func (p *loopPool) hasIdleCore() bool {
+	return int64(len(p.loops))-p.idleLoopCount.Load() < p.activeCount.Load()
 }
 
 // start runs each loop on its own goroutine. stop must follow, also after an error.
@@ -45,7 +54,7 @@ func (p *loopPool) addSession(s *session) error {
 	if err != nil {
 		return err
 	}
-	loopCount := min(s.engine.countSessions()/sessionsPerLoopStep+1, len(p.loops))
+	loopCount := min(s.engine.countSessions()/sessionsPerLoopStep+1, int(p.activeCount.Load()))
 	target := p.loops[0].table
 	for _, l := range p.loops[1:loopCount] {
 		if l.table.sessionCount.Load() < target.sessionCount.Load() {

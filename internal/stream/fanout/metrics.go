@@ -75,6 +75,9 @@ func (e *Engine) collectMetrics(metrics chan<- prometheus.Metric) {
 	emit(counter, "saturations_total",
 		"Times that the node began to shed viewers because its uplink or CPU was overloaded.",
 		float64(status.OverloadCount))
+	emit(gauge, "available_cores", "Cores that the CPU quota and the host's stalls leave.", status.AvailableCoreCount)
+	emit(counter, "move_requests_total", "Viewers that were asked to move because the node had lost CPU time.",
+		float64(status.MoveRequestCount))
 	emit(gauge, "replay_connections", "Connections of replays. They are closed if subscribers need their room.",
 		float64(status.ReplayCount))
 	handshakes := e.Listeners.GetStatistics()

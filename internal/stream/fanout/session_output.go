@@ -219,6 +219,8 @@ func (s *session) getSourceState(now time.Duration, status *streamStatus) protoc
 	}
 	if status.ended {
 		return protocol.StateHealthy
+	} else if s.reservation.ShouldMove() {
+		return protocol.StateDraining
 	}
 	return status.state
 }

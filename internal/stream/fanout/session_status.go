@@ -3,7 +3,6 @@ package fanout
 import (
 	"time"
 
-	"tuvalo.example/spectator/internal/stream/overload"
 	"tuvalo.example/spectator/internal/stream/ring"
 	"tuvalo.example/spectator/internal/stream/scheduler"
 	"tuvalo.example/spectator/protocol"
@@ -49,7 +48,7 @@ func (s *session) pollStatus(now time.Duration, snapshot *ring.Snapshot) {
 	s.publishDrops()
 	s.viewing.setLevel(status.Delivery.Level)
 	s.updateViewing(now)
-	if s.audience.strugglingCount == 0 && s.engine.status.Load().State == overload.Overloaded {
+	if s.audience.strugglingCount == 0 && s.engine.status.Load().HasDelayedViewers {
 		status.Struggling = false // the node slowed it, not its own link
 	}
 	s.setAudienceShare(status)

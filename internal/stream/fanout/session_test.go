@@ -145,7 +145,7 @@ func TestMetricsCountFramesAndDrops(t *testing.T) {
 		}
 	}
 	const viewingFamilyCount = 4
-	const engineFamilyCount = 21
+	const engineFamilyCount = 23
 	requireEqual(t, "metric families", len(families), engineFamilyCount+viewingFamilyCount)
 	requireEqual(t, "frames in the age histograms", sampleCounts["tuvalo_fanout_frame_age_seconds"], 2)
 	requireEqual(t, "first frames", sampleCounts["tuvalo_viewer_first_frame_seconds"], 1)

@@ -82,10 +82,10 @@ func (s *session) handleStandbyMessage(now time.Duration, data []byte) error {
 }
 
 // reportMatchState keeps the viewer from moving to a relay where its match is starved or would be
-// one too many. The viewer closes its current connection before it sends Resume.
+// one too many, or that is beyond full. The viewer closes its current connection before it sends Resume.
 func (s *session) reportMatchState() {
 	state, stream := protocol.StateHealthy, s.engine.findStream(s.standby.subscribe.Match)
-	if stream == nil && !s.engine.HasRoomForMatch() ||
+	if stream == nil && !s.engine.HasRoomForMatch() || !s.engine.status.Load().HasCPUHeadroom() ||
 		stream != nil && stream.status.Load().state == protocol.StateStarved {
 		state = protocol.StateStarved
 	}

@@ -74,6 +74,9 @@ func (s *session) recordUplinkUse(now time.Duration, earlierOffset int64) {
 		if state, err := s.socket.Control.ReadTransportState(now); err == nil {
 			state.PendingBytes -= int(s.socket.GetOutputOffset() - earlierOffset)
 			s.workspace.verdictCounts[s.judgeConnection(now, &state)].Add(1)
+			if use.connection.HasUnqueuedLoss() {
+				s.workspace.unqueuedLossCount.Add(1)
+			}
 			use.unsentBytes = int64(state.UnsentBytes)
 		}
 	}

@@ -35,7 +35,7 @@ type VirtualEngine struct {
 
 // NewVirtual returns an engine with the default configuration.
 func NewVirtual(nodeID string, readClock func() time.Duration) *VirtualEngine {
-	e := newEngine(Config{}, Environment{NodeID: nodeID, CoreCount: 1}, 1, readClock)
+	e := newEngine(Config{}, Environment{NodeID: nodeID, ReadCoreCount: func() float64 { return 1 }}, 1, readClock)
 	return &VirtualEngine{Engine: e, loop: e.pool.loops[0]}
 }
 
@@ -68,7 +68,7 @@ func (e *VirtualEngine) RunSessions() (wakeTime time.Duration) {
 	if now >= e.updateAt {
 		e.updateAt = now + overload.UpdateInterval
 		e.expireFrames()
-		e.updateController(now)
+		e.updateController(now, 0)
 	}
 	table.runTimers(now)
 	for {

@@ -28,8 +28,6 @@ const (
 	maxPendingHandshakes = 8192
 	// maxTurnWait exceeds the wait of two batches of connections on a node that is short of CPU.
 	maxTurnWait = 1500 * time.Millisecond
-	// A join waits for two key exchanges before its first frame, which must take less than 2 s.
-	maxJoinDelay = 300 * time.Millisecond
 	// MaxAcceptDelay in the kernel's backlog leaves time for the handshake before the client's timeout.
 	MaxAcceptDelay = 2500 * time.Millisecond
 	// acceptBatchSize connections per core are accepted in one turn.
@@ -185,9 +183,6 @@ func (s *Server) checkAcceptDelay(connection *net.TCPConn) bool {
 	}
 	return delay <= MaxAcceptDelay
 }
-
-// HasJoinBacklog reports whether viewers arrive faster than the node exchanges keys.
-func (s *Server) HasJoinBacklog() bool { return s.GetHandshakeDelay() >= maxJoinDelay }
 
 // GetHandshakeDelay returns how long a new connection now waits for its key exchange.
 func (s *Server) GetHandshakeDelay() time.Duration {

@@ -3,8 +3,9 @@
 // behavior, and journal/overload-controller.md has the measurements behind the constants.
 //
 // Subscribers, standbys and replays hold reservations (reservation.go). Their sum over a resource's
-// capacity is its utilization. A capacity is declared in Limits, or measured (cpu.go, uplink.go,
-// downlink.go). An estimate may refuse a new viewer, but only a measured queue costs an admitted one a frame.
+// capacity is its utilization. A capacity is declared in Limits, or measured (cpu.go, supply.go, uplink.go,
+// downlink.go). An estimate may refuse a new viewer or ask an admitted one to move (migration.go), but only a
+// measured queue costs an admitted one a frame.
 package overload
 
 import (
@@ -69,7 +70,7 @@ func (r Resource) String() string {
 
 // Limits are the declared capacities. Rates are in bytes per second, and 0 is no limit.
 type Limits struct {
-	// CoreCount is a fraction under a CPU quota.
+	// CoreCount is a fraction under a CPU quota. It applies until a CPUSample has one.
 	CoreCount                                 float64
 	ViewerCount, DescriptorCount, MemoryBytes int64
 	// DeviceRate, the speed of the viewers' network device, bounds the measured uplink.
@@ -80,6 +81,8 @@ type Limits struct {
 type Sample struct {
 	// RunQueueDelay is how long viewers at the live edge now wait for the CPU.
 	RunQueueDelay time.Duration
+	// Stall is the time since the previous call for which the process did not run.
+	Stall time.Duration
 	// UnsentBytes wait in subscribers' sockets.
 	UnsentBytes int64
 	Uplink      UplinkCounters
@@ -94,6 +97,12 @@ type Status struct {
 	Utilizations [ResourceCount]float64
 	// IsBusy says that the CPU is loaded enough for work to be batched and postponed, at a cost in latency.
 	IsBusy bool
+	// HasDelayedViewers says that viewers may look slow because of this node, and not of their own links.
+	HasDelayedViewers bool
+	// IsMovingViewers says that some viewers have been asked to move.
+	IsMovingViewers bool
+	// AvailableCoreCount is what the quota and the host's stalls leave.
+	AvailableCoreCount float64
 	// SuspectsUplink asks for a Verdict after every write.
 	SuspectsUplink bool
 	// UplinkRate is the uplink's capacity in bytes per second, or 0 if it is unknown.
@@ -103,8 +112,8 @@ type Status struct {
 
 	ViewerCount, RelayCount, StandbyCount, ReplayCount int
 	// These count events since the start. RevocationCount covers standbys.
-	OverloadCount, RevocationCount uint64
-	RefusalCounts                  [ResourceCount]uint64
+	OverloadCount, RevocationCount, MoveRequestCount uint64
+	RefusalCounts                                    [ResourceCount]uint64
 }
 
 // GetUtilization returns that of the resource that limits viewers, and at least 1 unless State is Open.
@@ -117,6 +126,9 @@ func (s Status) GetUtilization() float64 {
 	return highest
 }
 
+// HasCPUHeadroom reports whether the CPU can take a viewer that still has another source.
+func (s Status) HasCPUHeadroom() bool { return s.Utilizations[CPU] <= failoverLimit }
+
 // Controller is safe for concurrent use.
 type Controller struct {
 	mutex  sync.Mutex
@@ -124,6 +136,8 @@ type Controller struct {
 	ledger
 
 	cpu         cpuModel
+	supply      cpuSupply
+	migration   migration
 	uplink      uplinkModel
 	downlink    downlinkModel
 	unsentBytes int64
@@ -132,21 +146,25 @@ type Controller struct {
 	overloaded                     Resource
 	now, recoveredAt, nextShedTime time.Duration
 
-	overloadCount, revocationCount uint64
-	refusalCounts                  [ResourceCount]uint64
+	overloadCount, revocationCount, moveRequestCount uint64
+	refusalCounts                                    [ResourceCount]uint64
 }
 
 // New returns a controller in state Open.
 func New(limits Limits) *Controller {
-	return &Controller{limits: limits, cpu: newCPUModel()}
+	return &Controller{limits: limits, cpu: newCPUModel(), supply: cpuSupply{coreCount: limits.CoreCount}}
 }
 
-// Update must be called every UpdateInterval while the node has viewers. It may revoke reservations.
+// Update must be called every UpdateInterval while the node has subscribers. It may revoke reservations.
 func (c *Controller) Update(now time.Duration, sample Sample) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.supply.addStall(now-c.now, sample.Stall)
 	c.now, c.unsentBytes = now, sample.UnsentBytes
 	c.cpu.delay.AddSample(sample.RunQueueDelay)
+	if c.isCPULate() { // the bursts that follow overflow viewers' own queues, and the backlog is not the uplink's
+		c.uplink.lossPeriod, c.uplink.backlogBytes, c.uplink.suspicion.windowCount = nil, 0, 0
+	}
 	uplinkDelay := c.uplink.update(sample.Uplink, c.sumSubscribers())
 	if uplinkDelay >= lastingDelay {
 		c.relieveUplink()
@@ -157,6 +175,9 @@ func (c *Controller) Update(now time.Duration, sample Sample) {
 func (c *Controller) isOverloaded() bool { return c.now < c.recoveredAt }
 
 func (c *Controller) isCPUQueued() bool { return c.cpu.delay.GetMedian() >= queueDelay }
+
+// isCPULate reports whether a queue or a stall has recently delayed the node's own work.
+func (c *Controller) isCPULate() bool { return c.isCPUQueued() || c.supply.stallTime >= 2*queueDelay }
 
 func (c *Controller) markOverloaded(resource Resource) {
 	if !c.isOverloaded() {
@@ -196,7 +217,7 @@ func (c *Controller) relieveUplink() {
 // getUtilizations returns the share of each resource that load needs.
 func (c *Controller) getUtilizations(load demand) [ResourceCount]float64 {
 	return [ResourceCount]float64{
-		CPU:         utilization.GetRatio(c.cpu.getCoreCount(load), c.limits.CoreCount),
+		CPU:         utilization.GetRatio(c.cpu.getCoreCount(load), c.supply.getAvailableCoreCount()),
 		Uplink:      utilization.GetRatio(float64(load.byteRate)*headroom, c.getUplinkRate()),
 		Downlink:    float64(c.downlink.baseOnlyPercent) / 100,
 		Egress:      utilization.GetRatio(load.byteRate, c.limits.EgressRate),
@@ -231,9 +252,11 @@ func (c *Controller) GetStatus() Status {
 	lacking, isFull := c.findRefusal(NewViewer, load, c.getViewerDemand(0))
 	status := Status{
 		Lacking: lacking, Utilizations: c.getUtilizations(load), IsBusy: c.cpu.isBusy,
-		SuspectsUplink: c.uplink.isSuspect(), UplinkRate: c.getUplinkRate(), ReplayRate: c.getReplayRate(),
+		HasDelayedViewers: c.isOverloaded() || c.isCPULate(), AvailableCoreCount: c.supply.getAvailableCoreCount(),
+		IsMovingViewers: len(c.migration.asked) > 0,
+		SuspectsUplink:  c.uplink.isSuspect(), UplinkRate: c.getUplinkRate(), ReplayRate: c.getReplayRate(),
 		ViewerCount: int(load.viewerCount), RelayCount: c.relays.members.Len(), StandbyCount: int(c.standbyCount),
-		ReplayCount:   int(c.replays.total.descriptorCount),
+		ReplayCount: int(c.replays.total.descriptorCount), MoveRequestCount: c.moveRequestCount,
 		OverloadCount: c.overloadCount, RevocationCount: c.revocationCount, RefusalCounts: c.refusalCounts,
 	}
 	if c.isOverloaded() {

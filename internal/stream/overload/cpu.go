@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"cmp"
 	"time"
 
 	"tuvalo.example/spectator/internal/node/stall"
@@ -35,9 +36,12 @@ const (
 	// A session on a full node makes this many system calls per second. Its frames then wait up to 125 ms.
 	fullLoadWriteRate = 8
 	fullLoadReadRate  = 4
+	// After a failover, a node spends latency first: a session gets failoverWriteRate writes per second.
+	// Viewers would take a longer wait for silence, and leave.
+	failoverWriteRate = 5
 	// unmeasuredCostFactor is that of a mixed audience on the internet: 1,200 viewers of 2.5 Mbit/s per core.
 	unmeasuredCostFactor = 2.75
-	// A measurement counts in full from trustedShare of the cores. Below that, it is increasingly
+	// A measurement counts in full from trustedShare of the available cores. Below that, it is increasingly
 	// made of wake-ups that a full node does not have.
 	trustedShare = 0.5
 	// Time beyond maxCostRatio times the unmeasured cost is not that of the counted work, as on an idle node.
@@ -54,7 +58,9 @@ const (
 // CPUSample is what a node has done and spent during Elapsed.
 type CPUSample struct {
 	Elapsed time.Duration
-	// BusyShare is the share of Limits.CoreCount that was in use, and InterruptShare is interrupts' part of that.
+	// CoreCount replaces Limits.CoreCount, unless it is 0. LostShare of it was withheld by the host.
+	CoreCount, LostShare float64
+	// BusyShare is the share of CoreCount that was in use, and InterruptShare is interrupts' part of that.
 	BusyShare, InterruptShare float64
 	Work                      Work
 }
@@ -64,7 +70,7 @@ type CPUSample struct {
 type cpuModel struct {
 	// costFactor is the ratio of this machine's and this audience's costs to the relative ones.
 	costFactor float64
-	// fullCost is the relative cost, in cores, at which the node was last full behind a queue. A machine's speed
+	// fullCost is the relative cost, per available core, at which the node was last full behind a queue. A machine's speed
 	// varies from second to second, and a node that admitted in each fast one would be overloaded in the others.
 	fullCost learnedLimit
 	delay    *utilization.DelayFilter
@@ -81,34 +87,44 @@ func newCPUModel() cpuModel {
 	return cpuModel{costFactor: unmeasuredCostFactor, delay: utilization.NewDelayFilter(delaySampleCount)}
 }
 
-func getRelativeCost(load demand) float64 {
-	sessionCost := fullLoadWriteRate*relativeCosts[Writes] + fullLoadReadRate*relativeCosts[Reads]
+func getRelativeCost(load demand, writeRate float64) float64 {
+	sessionCost := writeRate*relativeCosts[Writes] + fullLoadReadRate*relativeCosts[Reads]
 	return float64(load.sessionCount)*sessionCost + float64(load.byteRate)*relativeCosts[Bytes]
 }
 
-func (m *cpuModel) getCoreCount(load demand) float64 { return m.costFactor * getRelativeCost(load) }
+func (m *cpuModel) getCoreCount(load demand) float64 {
+	return m.costFactor * getRelativeCost(load, fullLoadWriteRate)
+}
+
+// getFailoverShare returns the share of the available cores that load needs at failoverWriteRate.
+func (c *Controller) getFailoverShare(load demand) float64 {
+	return utilization.GetRatio(c.cpu.costFactor*getRelativeCost(load, failoverWriteRate), c.supply.getAvailableCoreCount())
+}
 
 // UpdateCPU must be called every CPUInterval.
 func (c *Controller) UpdateCPU(now time.Duration, sample CPUSample) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	m, start := &c.cpu, now-sample.Elapsed
+	c.supply.addSample(cmp.Or(sample.CoreCount, c.supply.coreCount), sample.LostShare)
+	defer c.updateMigration(now)
 	// A pause of the process appears as busy time in this interval or in the next.
 	m.stall.Observe(now, start+CPUInterval)
 	if m.stall.ExtendDeadline(start) > start {
 		return
 	}
-	load, coreCount := c.sumSubscribers(), c.limits.CoreCount
+	load, coreCount := c.sumSubscribers(), c.supply.getAvailableCoreCount()
 	if c.isCPUQueued() && m.getCoreCount(load.addViewer(c.getViewerDemand(0))) > coreCount {
-		m.fullCost = learnedLimit{value: getRelativeCost(load), learnedAt: now, doublingTime: queueDoublingTime}
+		fullCost := utilization.GetRatio(getRelativeCost(load, fullLoadWriteRate), coreCount)
+		m.fullCost = learnedLimit{value: fullCost, learnedAt: now, doublingTime: queueDoublingTime}
 	}
 	m.addSample(sample, load)
-	m.updateCostFactor(coreCount)
+	m.updateCostFactor(c.supply.coreCount, 1-c.supply.lost.Share)
 	// A larger change than headroom is no such variation.
-	m.costFactor = min(max(m.costFactor, utilization.GetRatio(coreCount, m.fullCost.get(now))), headroom*m.costFactor)
+	m.costFactor = min(max(m.costFactor, utilization.GetRatio(1, m.fullCost.get(now))), headroom*m.costFactor)
 	share := utilization.GetRatio(m.getCoreCount(load), coreCount)
 	// Viewers that wait for a match reserve the CPU, but leave it idle.
-	m.isBusy = share >= relaxedUtilization && (m.isBusy || min(share, m.busyShare) >= busyUtilization)
+	m.isBusy = share >= relaxedUtilization && (m.isBusy || min(share, m.busyShare/(1-c.supply.lost.Share)) >= busyUtilization)
 }
 
 func (m *cpuModel) addSample(sample CPUSample, load demand) {
@@ -127,7 +143,7 @@ func (m *cpuModel) addSample(sample CPUSample, load demand) {
 	updateAverage(&m.reservedRate, float64(load.byteRate))
 }
 
-func (m *cpuModel) updateCostFactor(coreCount float64) {
+func (m *cpuModel) updateCostFactor(coreCount, availableShare float64) {
 	// Interrupts handle packets, whose number batching hardly changes.
 	factor := coreCount * (utilization.GetRatio(m.busyShare-m.interruptShare, m.actualCost) +
 		utilization.GetRatio(m.interruptShare, m.batchedCost))
@@ -137,7 +153,7 @@ func (m *cpuModel) updateCostFactor(coreCount float64) {
 		factor = max(factor, interpolate(unmeasuredCostFactor, factor, flowingShare))
 	}
 	explainedShare := min(m.busyShare, maxCostRatio*unmeasuredCostFactor*utilization.GetRatio(m.batchedCost, coreCount))
-	m.costFactor = interpolate(unmeasuredCostFactor, factor, min(explainedShare/trustedShare, 1))
+	m.costFactor = interpolate(unmeasuredCostFactor, factor, min(explainedShare/availableShare/trustedShare, 1))
 }
 
 func interpolate(from, to, share float64) float64 { return from + share*(to-from) }

@@ -44,7 +44,7 @@ type downlinkModel struct {
 func (c *Controller) UpdateDownlink(now time.Duration, sources []Source) (baseOnlyCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	m := &c.downlink
+	m, sources := &c.downlink, c.subtractStalls(now, sources)
 	hasQueue := isCommon(sources, minAffectedCount, func(s Source) bool { return s.QueueDelay > maxExcessDelay })
 	if hasQueue {
 		m.queuedTime = min(m.queuedTime+DownlinkInterval, 2*lastingDownlinkTime)
@@ -67,6 +67,20 @@ func (c *Controller) UpdateDownlink(now time.Duration, sources []Source) (baseOn
 		m.matchLimit = learnedLimit{value: matchCount, learnedAt: now, doublingTime: queueDoublingTime}
 	}
 	return len(sources) * m.baseOnlyPercent / 100
+}
+
+// subtractStalls returns sources without the delay that the relay's own stalls explain.
+func (c *Controller) subtractStalls(now time.Duration, sources []Source) []Source {
+	stallTime := c.supply.stallTime
+	if c.sumSubscribers().descriptorCount > 0 { // a stall that has just ended may precede the next Update
+		stallTime += max(now-c.now-2*UpdateInterval, 0)
+	}
+	sources = slices.Clone(sources)
+	for index := range sources {
+		sources[index].QueueDelay -= stallTime
+		sources[index].Lag -= stallTime
+	}
+	return sources
 }
 
 // HasRoomForMatch reports whether a relay with matchCount matches may start one for a subscriber that has another

@@ -36,7 +36,7 @@ type Reservation struct {
 	// OnRevoke may be nil. It must neither block nor call the controller.
 	OnRevoke func()
 
-	isRevoked atomic.Bool
+	isRevoked, shouldMove atomic.Bool
 	// Controller.mutex guards the remaining fields.
 	demand  demand
 	account *account

@@ -31,13 +31,16 @@ const (
 )
 
 // Admit gives r the room of a subscriber that receives byteRate bytes per second, or returns a CodeOverloaded
-// error. It never refuses a standby that holds a promise. A byteRate of 0 means that of the mean subscriber.
+// error. Only the CPU can refuse a standby. A byteRate of 0 means that of the mean subscriber.
 func (c *Controller) Admit(r *Reservation, class Class, byteRate int64) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	target, needed := &c.viewers, c.getViewerDemand(byteRate)
-	resource, isFull := c.findRefusal(class, c.sumSubscribers(), needed)
-	if isFull && (r.account == nil || !r.account.isStandby) {
+	target, needed, load := &c.viewers, c.getViewerDemand(byteRate), c.sumSubscribers()
+	resource, isFull := c.findRefusal(class, load, needed)
+	if r.account != nil && r.account.isStandby {
+		resource, isFull = CPU, c.lacksCPUForFailover(load.addViewer(needed))
+	}
+	if isFull {
 		return c.refuse(resource)
 	}
 	if class == ChildRelay {
@@ -55,12 +58,26 @@ func (c *Controller) findRefusal(class Class, load, needed demand) (resource Res
 		return Descriptors, c.getUtilizations(load)[Descriptors] >= relayDescriptorRatio
 	case class == NewViewer && c.isOverloaded():
 		return c.overloaded, true
+	case class == NewViewer && c.uplink.exceedsSuspectedRate(c.now, load.addViewer(needed)):
+		return Uplink, true
 	case class == NewViewer, c.isOverloaded(): // an overloaded node needs its headroom to drain the queue
 		return c.findLack(load, needed, 1)
 	}
-	// The CPU's cost is only an estimate until there is a queue, whereas an uplink's capacity was measured behind one.
-	resource, isRefused = c.findLack(load, needed, failoverLimit)
-	return resource, isRefused && (resource != CPU || c.isCPUQueued())
+	if resource, isRefused = c.findLack(load, needed, failoverLimit); isRefused && resource != CPU {
+		return resource, true
+	}
+	return CPU, c.lacksCPUForFailover(load.addViewer(needed))
+}
+
+// lacksCPUForFailover doubts the estimate of a node that is neither busy nor behind a queue, which has measured little.
+func (c *Controller) lacksCPUForFailover(load demand) bool {
+	return c.getFailoverShare(load) > failoverLimit && (c.cpu.isBusy || c.isCPUQueued())
+}
+
+// limitsStandbys reports whether a lack of resource after a failure is a reason to have no standby. For the CPU, that
+// lack is a guess, and a standby saves the handshake that a full core has no time for. Its Resume is judged instead.
+func (c *Controller) limitsStandbys(resource Resource) bool {
+	return resource != CPU || c.isOverloaded() || c.supply.isDiminished()
 }
 
 func (c *Controller) getViewerDemand(byteRate int64) demand {
@@ -69,12 +86,17 @@ func (c *Controller) getViewerDemand(byteRate int64) demand {
 	return demand{viewerCount: 1, sessionCount: 1, descriptorCount: 1, byteRate: byteRate}
 }
 
-// Promise is Admit for the standby of a viewer of relay. It succeeds if all standbys that name relay would fit at once.
+// Promise is Admit for the standby of a viewer of relay. It succeeds if all standbys that name relay would
+// fit at once, or if the node is open and only its CPU might not suffice.
 func (c *Controller) Promise(r *Reservation, relay string, byteRate int64) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	standbys, needed := c.getStandbyAccount(relay), c.getViewerDemand(byteRate)
-	if resource, isFull := c.findRefusal(NewViewer, c.sumAfterFailure(standbys), needed); isFull {
+	resource, isFull := c.findRefusal(NewViewer, c.sumAfterFailure(standbys), needed)
+	if isFull && !c.limitsStandbys(resource) {
+		resource, isFull = c.findRefusal(NewViewer, c.sumSubscribers(), needed)
+	}
+	if isFull {
 		return c.refuse(resource)
 	}
 	c.insert(r, standbys, needed)
@@ -82,14 +104,19 @@ func (c *Controller) Promise(r *Reservation, relay string, byteRate int64) error
 	return nil
 }
 
-// CountStandbys returns the number of promises by the relay that they name.
+// CountStandbys returns the number of standbys that would fit, by the relay that they name.
 func (c *Controller) CountStandbys() map[string]int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	counts := map[string]int{}
+	spareShare := max(1-c.getFailoverShare(c.sumSubscribers()), 0)
 	for _, standbys := range c.standbys {
-		if standbys.members.Len() > 0 {
-			counts[standbys.relay] = standbys.members.Len()
+		count := standbys.members.Len()
+		if neededShare := c.getFailoverShare(standbys.total); neededShare > spareShare {
+			count = int(float64(count) * spareShare / neededShare)
+		}
+		if count > 0 {
+			counts[standbys.relay] = count
 		}
 	}
 	return counts
@@ -141,7 +168,7 @@ func (c *Controller) hasReplayRoom(extraCount int64) bool {
 
 func (c *Controller) getReplayRate() float64 {
 	load := c.sumSubscribers()
-	byteRate := (c.limits.CoreCount/headroom - c.cpu.getCoreCount(load)) / (c.cpu.costFactor * relativeCosts[ReplayBytes])
+	byteRate := (c.supply.getAvailableCoreCount()/headroom - c.cpu.getCoreCount(load)) / (c.cpu.costFactor * relativeCosts[ReplayBytes])
 	uplinkRate := c.getUplinkRate()
 	if load.byteRate == 0 { // a learned limit protects subscribers, whereas replays adapt to the link by themselves
 		uplinkRate = float64(c.limits.DeviceRate)
@@ -160,7 +187,8 @@ func (c *Controller) reclaimRoom() {
 		for newest := standbys.getNewest(); newest != nil; newest = standbys.getNewest() {
 			others := c.sumAfterFailure(standbys).add(newest.demand, -1)
 			others.byteRate = int64(float64(others.byteRate) / rateRipple)
-			if _, isLacking := c.findLack(others, newest.demand, failoverLimit); !isLacking && !c.isOverloaded() {
+			resource, isLacking := c.findLack(others, newest.demand, failoverLimit)
+			if (!isLacking || !c.limitsStandbys(resource)) && !c.isOverloaded() {
 				break
 			}
 			c.revoke(newest)

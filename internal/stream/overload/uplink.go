@@ -13,6 +13,9 @@ const (
 	UpdateInterval = 20 * time.Millisecond
 	// maxExcessDelay is what a path without a queue adds to its least round trip, a delayed acknowledgement included.
 	maxExcessDelay = 50 * time.Millisecond
+	// maxUnqueuedDelay is less than a viewer's own queue adds before it overflows. A busy host can exceed it,
+	// so it decides only whom the node admits.
+	maxUnqueuedDelay = 10 * time.Millisecond
 	// minAffectedCount viewers or matches do not have the same trouble at the same time by chance.
 	minAffectedCount = 8
 	// Viewers' losses are compared in each lossWindow. A policer's rate is the mean of up to maxLossWindowCount.
@@ -64,7 +67,7 @@ type ConnectionSample struct {
 type Connection struct {
 	Latest ConnectionSample
 	// The recent counts decay with lossTimeConstant.
-	recentPacketCount, recentLossCount float64
+	recentPacketCount, recentLossCount, recentUnqueuedLossCount float64
 }
 
 // AddSample ignores a loss that the viewer's own link explains: one next to a longer round trip, because
@@ -75,8 +78,12 @@ func (c *Connection) AddSample(sample ConnectionSample) Verdict {
 	lossCount := float64(int32(sample.LossCount - c.Latest.LossCount))
 	c.recentPacketCount = decay*c.recentPacketCount + deliveredCount + lossCount
 	c.recentLossCount *= decay
-	if deliveredCount > 0 && max(sample.RoundTrip, c.Latest.RoundTrip) <= sample.MinRoundTrip+maxExcessDelay {
-		c.recentLossCount += lossCount
+	c.recentUnqueuedLossCount *= decay
+	excessDelay := max(sample.RoundTrip, c.Latest.RoundTrip) - sample.MinRoundTrip
+	if deliveredCount > 0 && excessDelay <= maxExcessDelay {
+		if c.recentLossCount += lossCount; excessDelay <= maxUnqueuedDelay {
+			c.recentUnqueuedLossCount += lossCount
+		}
 	}
 	c.Latest = sample
 
@@ -94,12 +101,19 @@ func (c *Connection) AddSample(sample ConnectionSample) Verdict {
 	return Prompt
 }
 
+// HasUnqueuedLoss reports whether the connection is lossy even without the losses that a short queue could explain.
+func (c *Connection) HasUnqueuedLoss() bool {
+	return c.Latest.HasBeenFast && c.recentUnqueuedLossCount > minPolicedLossRatio*c.recentPacketCount
+}
+
 // UplinkCounters are totals since the node started, at the time At.
 type UplinkCounters struct {
 	At time.Duration
 	// SentBytes have left the sockets.
 	SentBytes int64
 	Verdicts  [VerdictCount]int64
+	// UnqueuedLossCount of the verdicts had Connection.HasUnqueuedLoss.
+	UnqueuedLossCount int64
 }
 
 // getMajoritySince returns what most verdicts since earlier show. Starting says nothing about loss.
@@ -145,6 +159,7 @@ type uplinkModel struct {
 	backlogBytes float64
 	policedTime  time.Duration
 	episode      lossEpisode
+	suspicion    policerSuspicion
 }
 
 // lossEpisode tests whether losses depend on the load. A policer passes the same rate after viewers have been shed,
@@ -190,6 +205,7 @@ func (m *uplinkModel) update(counters UplinkCounters, load demand) time.Duration
 	}
 	if counters.At-m.lossWindowStart.At >= lossWindow {
 		m.measurePolicer(m.lossWindowStart, counters, load)
+		m.suspicion.addWindow(m.lossWindowStart, counters, load)
 		m.lossWindowStart = counters
 	}
 	return max(m.shaper.duration, m.policedTime)
@@ -223,6 +239,7 @@ func (m *uplinkModel) measurePolicer(start, end UplinkCounters, load demand) {
 func (m *uplinkModel) shortenRefutedLimit(now time.Duration) {
 	if m.episode.isRandom() {
 		m.capacity = learnedLimit{value: m.capacity.value, learnedAt: now, doublingTime: randomLossDoublingTime}
+		m.suspicion = policerSuspicion{}
 	}
 }
 

@@ -20,11 +20,17 @@ type network struct {
 	verdict      Verdict
 	// randomLossShare, unless 0, is the part of its stream that each viewer's TCP passes under random loss.
 	randomLossShare float64
+	// isSmooth replaces the match by many whose keyframes do not coincide.
+	isSmooth bool
+	// stall is that of each Sample.
+	stall time.Duration
 
-	backlog   float64 // in bytes
-	counters  UplinkCounters
-	pending   []Probe
-	shedCount int
+	backlog float64 // in bytes
+	// Connections remember a policer's losses until lossyUntil.
+	lossyUntil time.Duration
+	counters   UplinkCounters
+	pending    []Probe
+	shedCount  int
 }
 
 func newNetwork(capacity float64, viewerCount int) *network {
@@ -44,7 +50,7 @@ func (n *network) advance(duration, joinInterval time.Duration) {
 		for ; len(n.pending) > 0 && n.pending[0].At+n.pending[0].Delay < n.now; n.pending = n.pending[1:] {
 			n.AddProbe(n.pending[0], n.counters)
 		}
-		n.Update(n.now, Sample{Uplink: n.counters})
+		n.Update(n.now, Sample{Stall: n.stall, Uplink: n.counters})
 		if revokedCount := countRevoked(n.viewers); revokedCount > 0 {
 			n.shedCount += revokedCount
 			n.viewers = slices.DeleteFunc(n.viewers, (*Reservation).IsRevoked)
@@ -54,7 +60,9 @@ func (n *network) advance(duration, joinInterval time.Duration) {
 
 func (n *network) transmit() {
 	written := float64(len(n.viewers)) * DefaultByteRate * UpdateInterval.Seconds() * 0.88
-	if n.now%(2*time.Second) == 0 {
+	if n.isSmooth {
+		written /= 0.88
+	} else if n.now%(2*time.Second) == 0 {
 		written += float64(len(n.viewers)) * DefaultByteRate * 0.24
 	}
 	passed := min(n.backlog+written, n.capacity*DefaultByteRate*UpdateInterval.Seconds())
@@ -66,8 +74,11 @@ func (n *network) transmit() {
 	if n.isPolicer {
 		written, delay = passed, 0
 		if verdict == Delayed {
-			verdict = Policed
+			verdict, n.lossyUntil = Policed, n.now+lossTimeConstant
 		}
+	}
+	if n.now < n.lossyUntil {
+		n.counters.UnqueuedLossCount += int64(len(n.viewers))
 	}
 	if n.randomLossShare > 0 {
 		written, verdict = written*n.randomLossShare, Policed
@@ -210,7 +221,7 @@ func TestLimitThatRandomLossCausedEndsWithIt(t *testing.T) {
 
 func TestPolicerIsRememberedButLimitsNoReplayWithoutSubscribers(t *testing.T) {
 	n := newNetwork(10_000, 100)
-	n.limits.CoreCount = 1000
+	n.supply.coreCount = 1000
 	n.advance(2500*time.Millisecond, 0)
 	n.capacity, n.isPolicer = 60, true
 	n.advance(time.Minute, 0)
@@ -220,4 +231,35 @@ func TestPolicerIsRememberedButLimitsNoReplayWithoutSubscribers(t *testing.T) {
 		n.Release(r)
 	}
 	requireBetween(t, "replay rate without viewers", n.GetStatus().ReplayRate/DefaultByteRate, 10_000, 1e9)
+}
+
+func TestKeyframesStopAdmissionBeforeAPolicerIsFull(t *testing.T) {
+	for _, isPolicer := range []bool{false, true} {
+		n := newNetwork(40, 20)
+		n.isPolicer = isPolicer
+		n.advance(time.Minute, 400*time.Millisecond)
+		requireBetween(t, "shed viewers", n.shedCount, 0, 0)
+		requireBetween(t, "viewers", len(n.viewers), 24, 36)
+	}
+}
+
+func TestOneBurstOfUnqueuedLossesStopsAdmissionOnlyBriefly(t *testing.T) {
+	n := newNetwork(10_000, 30)
+	n.advance(2*time.Second, 0)
+	n.lossyUntil = n.now + time.Second
+	n.advance(2*time.Second, 0)
+	requireBetween(t, "new viewers after 1 s", len(admitViewers(n.Controller, NewViewer, 100)), 0, 0)
+	requireBetween(t, "resuming viewers", len(admitViewers(n.Controller, ResumingViewer, 5)), 5, 5)
+	n.advance(2*time.Second, 0)
+	requireBetween(t, "new viewers after 3 s", len(admitViewers(n.Controller, NewViewer, 100)), 100, 100)
+}
+
+func TestLossNextToAShortQueueIsNotUnqueued(t *testing.T) {
+	for excessDelay, expected := range map[time.Duration]bool{0: true, 30 * time.Millisecond: false} {
+		var connection Connection
+		connection.AddSample(ConnectionSample{RoundTrip: excessDelay, DeliveredCount: 100, LossCount: 20, HasBeenFast: true})
+		if connection.HasUnqueuedLoss() != expected {
+			t.Errorf("with an excess delay of %v, HasUnqueuedLoss = %v", excessDelay, !expected)
+		}
+	}
 }

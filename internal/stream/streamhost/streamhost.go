@@ -5,6 +5,7 @@ package streamhost
 import (
 	"context"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -60,7 +61,7 @@ type entry[M Match] struct {
 func New[M Match](nodeRuntime *node.Runtime, config fanout.Config, lingerPeriod time.Duration, createMatch func(key cluster.MatchKey) M) (*Host[M], error) {
 	engine, err := fanout.New(config, fanout.Environment{
 		NodeID: nodeRuntime.Self.ID, Logger: nodeRuntime.Logger, Metrics: nodeRuntime.Metrics,
-		CoreCount: utilization.ReadCoreCount(), CheckSubject: nodeRuntime.Security.CheckSubject,
+		ReadCoreCount: utilization.ReadCoreCount, MaxCoreCount: runtime.NumCPU(), CheckSubject: nodeRuntime.Security.CheckSubject,
 		DeviceMbps: utilization.ReadDeviceMbps(nodeRuntime.PublicListener.Addr().(*net.TCPAddr).IP),
 	})
 	if err != nil {
