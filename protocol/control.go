@@ -309,4 +309,13 @@ type OriginStatus struct {
 	IsSavingSlow bool `json:"saving_slow,omitempty"`
 	// HasLostPacket is true on a standby connection that has ever lost a packet of the publisher.
 	HasLostPacket bool `json:"packet_lost,omitempty"`
+	MovePreference
+}
+
+// MovePreference steers the moves that no failure forces.
+type MovePreference struct {
+	// RequestsMove is true at times on an active origin whose host withholds CPU time.
+	RequestsMove bool `json:"move_requested,omitempty"`
+	// IsBusy is true on a standby that takes a match only after a failure.
+	IsBusy bool `json:"busy,omitempty"`
 }

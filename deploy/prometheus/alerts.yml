@@ -108,6 +108,13 @@ groups:
         annotations:
           summary: '{{ $labels.slow_node }} saves slowly, and its oldest unsaved frame was {{ $value | humanizeDuration }} old. Check its network and disk.'
 
+      - alert: TuvaloHostStalls
+        expr: tuvalo_node_stalling == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The host keeps withholding CPU time from this node. Move the node to another host.
+
       - alert: TuvaloSavingLags
         expr: tuvalo_replicator_oldest_unsaved_seconds > 30
         labels: {severity: critical}

@@ -156,6 +156,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tuvalo_node_stalling{instance="faulty"}', values: '0x28 1x10'}
+      - {series: 'tuvalo_node_stalling{instance="healthy"}', values: '0x33 1 1 0x10'}
+    alert_rule_test:
+      - alertname: TuvaloHostStalls
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {instance: faulty, severity: warning}
+            exp_annotations:
+              summary: The host keeps withholding CPU time from this node. Move the node to another host.
+
+  - interval: 1m
+    input_series:
       - {series: 'tuvalo_replicator_oldest_unsaved_seconds{instance="faulty"}', values: '0x28 15 75'}
       - {series: 'tuvalo_replicator_oldest_unsaved_seconds{instance="healthy"}', values: '0.1x29 8'}
     alert_rule_test:

@@ -40,6 +40,8 @@ type Node struct {
 	// Live is true while the coordinator hears the node's heartbeats.
 	Live     bool `json:"live"`
 	Draining bool `json:"draining,omitempty"`
+	// Stalling is true while the node's host keeps withholding CPU time, and for 30 s after that.
+	Stalling bool `json:"stalling,omitempty"`
 }
 
 // IsAvailable reports whether the node may be given new work.
@@ -177,6 +179,8 @@ type Load struct {
 	ComparedArchives []string `json:"compared_archives,omitempty"`
 	// SpareByteRate is how many more bytes per second of replays a relay could send.
 	SpareByteRate int64 `json:"spare_bytes_per_second,omitempty"`
+	// WithheldPercent is the recent share of the time in which the host did not run the node.
+	WithheldPercent int `json:"withheld_cpu_percent,omitempty"`
 	// WallTime is the node's clock at the heartbeat.
 	WallTime time.Time `json:"wall_time,omitzero"`
 	// Version is the release of the node's program.

@@ -16,6 +16,9 @@ func (n *NodeStatus) GetSlowLag() time.Duration {
 	return time.Duration(n.SlowLagMillis) * time.Millisecond
 }
 
+// IsSlow reports whether the node should get new work only if no other node can take it.
+func (n *NodeStatus) IsSlow() bool { return n.Stalling || n.SlowLagMillis > 0 }
+
 // linkCounts summarizes the links of one node.
 type linkCounts struct{ total, slow int }
 

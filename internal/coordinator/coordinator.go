@@ -163,6 +163,7 @@ func newServer(runtime *node.Runtime, config Config) (*server, error) {
 		agent: membership.New(membership.Config{
 			Self: runtime.Self, Coordinators: urls, TLS: runtime.Security.InternalClientTLS(cluster.RoleCoordinator), Logger: runtime.Logger,
 			ListTokenKeys: runtime.Security.ListTokenKeys, Identities: runtime.Identities,
+			GetHostStatus: runtime.HostMonitor.GetStatus,
 		}),
 		keyUsage:     keyUsage{expiresAt: map[keyUse]time.Time{}},
 		publicServer: runtime.NewAPIServer(),

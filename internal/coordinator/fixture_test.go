@@ -24,6 +24,7 @@ import (
 	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/internal/node"
+	"tuvalo.example/spectator/internal/node/utilization"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
@@ -42,6 +43,7 @@ type fixture struct {
 	internalURLs []string
 	agents       map[string]*membership.Agent
 	stopByID     map[string]func()
+	stallingIDs  sync.Map
 	lastStore    *store.Store // of the coordinator that started last
 
 	mutex             sync.Mutex
@@ -121,6 +123,10 @@ func (f *fixture) prepareAgent(member *localcluster.Node) func(context.Context) 
 	f.agents[member.ID] = membership.New(membership.Config{
 		Self:         cluster.Node{ID: member.ID, Role: member.Role, PublicURL: member.PublicURL, InternalURL: member.InternalURL},
 		Coordinators: f.internalURLs, TLS: f.loadSecurity(member.Role).InternalClientTLS(cluster.RoleCoordinator),
+		GetHostStatus: func() utilization.HostStatus {
+			_, isStalling := f.stallingIDs.Load(member.ID)
+			return utilization.HostStatus{IsStalling: isStalling}
+		},
 	})
 	return f.agents[member.ID].Run
 }

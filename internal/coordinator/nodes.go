@@ -172,7 +172,7 @@ func (s *server) storeNodeAddresses(ctx context.Context) {
 	table, storedNodes := s.nodes.Load(), s.store.ListNodes()
 	for _, status := range slices.Concat(table.byRole[cluster.RoleOrigin], table.byRole[cluster.RoleArchive], table.byRole[cluster.RoleCoordinator]) {
 		stored, address := storedNodes[status.ID], status.Node
-		address.Live, address.Draining = false, false
+		address.Live, address.Draining, address.Stalling = false, false, false
 		isSameRole := cmp.Or(stored.Role, address.Role) == address.Role
 		if isReportCurrent(table.reports[status.ID]) && isSameRole && !stored.Removed && stored.Node != address {
 			stored.Node = address

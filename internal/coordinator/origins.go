@@ -42,18 +42,20 @@ func formatGrantID(match cluster.Assignment) string {
 
 // chooseReplacementOrigin returns "" if enough origins of match are available, or if no other origin is.
 // A full origin may refuse the encoder, so unless it has it already, it counts only while no other has room.
+// The same holds for a stalling origin.
 func (s *server) chooseReplacementOrigin(match cluster.Assignment, keyID string) (id string) {
 	table := s.nodes.Load()
 	available := slices.DeleteFunc(slices.Clone(match.Origins), func(id string) bool { return !table.reports[id].IsAvailable() })
 	admitting := slices.DeleteFunc(slices.Clone(available), func(id string) bool {
-		return !table.hasRoom(table.reports[id].NodeStatus) && !table.getOriginLoads()[originMatch{id, match.Key()}].isActive
+		origin := table.reports[id].NodeStatus
+		return origin.Stalling || !table.hasRoom(origin) && !table.getOriginLoads()[originMatch{id, match.Key()}].isActive
 	})
 	candidates, err := table.listOriginsWithKey(keyID)
 	if err != nil || len(admitting) >= cluster.OriginCount || !table.hasHeardEveryNode() {
 		return ""
 	}
 	candidates = slices.DeleteFunc(slices.Clone(candidates), func(origin cluster.NodeStatus) bool {
-		return !origin.IsAvailable() || len(available) >= cluster.OriginCount && !table.hasRoom(origin)
+		return !origin.IsAvailable() || len(available) >= cluster.OriginCount && (origin.IsSlow() || !table.hasRoom(origin))
 	})
 	s.useSelector(func(selector *grant.Selector) { id = selector.ChooseOrigin(candidates, available) })
 	return id

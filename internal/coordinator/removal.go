@@ -117,7 +117,7 @@ func (s *server) commitNodeRefusal(ctx context.Context, node cluster.Node, condi
 func (s *server) updateNode(
 	ctx context.Context, node cluster.Node, condition precondition, change func(*store.Node, map[string]store.Node) error,
 ) error {
-	node.Live, node.Draining = false, false
+	node.Live, node.Draining, node.Stalling = false, false, false
 	for {
 		err := s.store.UpdateNode(ctx, node.ID, func(stored *store.Node, all map[string]store.Node) error {
 			if err := condition.checkNodeRevision(stored); err != nil {

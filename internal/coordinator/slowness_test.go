@@ -9,8 +9,10 @@ import (
 	"testing"
 
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
 )
 
 func TestSlowNodesAreNamedAndGetNoNewMatch(t *testing.T) {
@@ -47,5 +49,46 @@ func TestSlowNodesAreNamedAndGetNoNewMatch(t *testing.T) {
 		if slices.Contains(match.Origins, "origin-0") || slices.Contains(match.Archives, "archive-0") {
 			t.Errorf("%s is on %v and %v", match.Match, match.Origins, match.Archives)
 		}
+	}
+}
+
+func TestStallingNodesAreNamedAndGetNoNewWork(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Spec{Coordinators: 1, Origins: 3, Relays: 3, Archives: 4}, Config{})
+	running := f.startMatch(0, "running")
+	stalling := []string{"archive-0", running.Origins[0].Node, "relay-0"}
+	for _, id := range stalling {
+		f.stallingIDs.Store(id, true)
+	}
+	f.waitForCondition("three nodes are slow", func() bool {
+		return !slices.ContainsFunc(stalling, func(id string) bool { return f.findNodeStatus(id).State != "slow" })
+	})
+	requireEqual(t, "problems", f.getStatus(0).Health.Problems, []cluster.NodeProblem{
+		{Summary: "The host has withheld CPU time in the last 30 s", Nodes: stalling},
+	})
+	for index := range 6 {
+		match := f.getRecord(0, f.startMatch(0, fmt.Sprint("match-", index)).Match)
+		if slices.Contains(match.Origins, stalling[1]) || slices.Contains(match.Archives, "archive-0") {
+			t.Errorf("%s is on %v and %v", match.Match, match.Origins, match.Archives)
+		}
+	}
+	for range 2 {
+		list := testenv.Must(fetchReply[protocol.OriginList](f, 0, http.MethodGet, "/v1/matches/running/origins?grant_id="+running.ID))(t)
+		requireEqual(t, "origin count of the running match", len(list.Origins), 3)
+	}
+}
+
+func TestStallingRelayComesLastInTickets(t *testing.T) {
+	table := &nodeTable{
+		reports: map[string]membership.Report{}, byRole: map[cluster.Role][]cluster.NodeStatus{}, readyCounts: map[cluster.Role]int{},
+	}
+	for _, id := range []string{"healthy", "stalling"} {
+		var report membership.Report
+		report.Node, report.Ready = cluster.Node{ID: id, Role: cluster.RoleRelay, Live: true, Stalling: id == "stalling"}, true
+		table.reports[id] = report
+	}
+	table.buildIndexes()
+	if loads := table.describeRelays(0, nil).Loads; loads[0].Suspect || !loads[1].Suspect || loads[1].Unusable {
+		t.Errorf("loads = %+v; expected a usable but suspect second relay", loads)
 	}
 }

@@ -39,6 +39,10 @@ func (t *nodeTable) describeRelays(now time.Duration, tokenKeys []string) snapsh
 			described.Loads[index].Suspect = false
 		}
 	}
+	for index, relay := range relays {
+		load := &described.Loads[index]
+		load.Suspect = load.Suspect || relay.Stalling && !load.Unusable
+	}
 	return described
 }
 

@@ -39,6 +39,11 @@ func (rt *Runtime) newRegistry() *prometheus.Registry {
 	}
 	addBooleanGauge("tuvalo_node_ready", "1 while /readyz answers 200.", func() bool { return rt.CheckReadiness() == nil })
 	addBooleanGauge("tuvalo_node_draining", "1 during a drain.", rt.draining.Load)
+	addBooleanGauge("tuvalo_node_stalling", "1 while the host keeps withholding CPU time, and for 30 s after that.",
+		func() bool { return rt.HostMonitor.GetStatus().IsStalling })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tuvalo_node_withheld_cpu_ratio", Help: "The recent share of the time in which the host did not run the node.",
+	}, func() float64 { return rt.HostMonitor.GetStatus().WithheldShare })
 	if rt.Membership != nil {
 		addBooleanGauge("tuvalo_node_reaches_coordinator", "1 while a coordinator accepts the node's heartbeats.", rt.Membership.ReachesCoordinator)
 	}

@@ -21,6 +21,7 @@ import (
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
+	"tuvalo.example/spectator/internal/node/utilization"
 	"tuvalo.example/spectator/internal/node/version"
 	"tuvalo.example/spectator/protocol"
 )
@@ -43,6 +44,8 @@ type Runtime struct {
 	PublicListener, InternalListener *net.TCPListener
 	// Membership is nil on coordinators. It keeps running during a drain.
 	Membership *membership.Agent
+	// HostMonitor measures while Run runs.
+	HostMonitor utilization.HostMonitor
 
 	adminListener *net.TCPListener
 	drainTimeout  time.Duration
@@ -88,7 +91,7 @@ func New(role cluster.Role, config Config, logger *slog.Logger) (*Runtime, error
 		rt.Membership = membership.New(membership.Config{
 			Self: rt.Self, Coordinators: rt.Coordinators, TLS: rt.Security.InternalClientTLS(cluster.RoleCoordinator), Logger: rt.Logger,
 			ListTokenKeys: rt.Security.ListTokenKeys, Identities: rt.Identities,
-			IsStarting: func() bool { return rt.readiness.Load() == nil },
+			GetHostStatus: rt.HostMonitor.GetStatus, IsStarting: func() bool { return rt.readiness.Load() == nil },
 		})
 		rt.Membership.SetReadiness(rt.checkRoleReadiness) // the coordinators check the token keys themselves
 	}
@@ -171,6 +174,7 @@ func (rt *Runtime) Run(ctx context.Context, runRole func(ctx context.Context) er
 			rt.Logger.Error("admin listener failed", "error", err)
 		}
 	})
+	services.Go(func() { rt.HostMonitor.Run(serviceContext, rt.Logger) })
 	var drainRequested <-chan struct{}
 	var replaced <-chan error
 	if rt.Membership != nil {

@@ -38,6 +38,8 @@ func (*bitratePeer) HasLostPacket() bool               { return false }
 func (*bitratePeer) StartSaving(_, _ uint32)           {}
 func (*bitratePeer) FindMissing() (record.Range, bool) { return record.Range{}, true }
 
+func (*bitratePeer) GetMovePreference(time.Duration) (none protocol.MovePreference) { return none }
+
 func (p *bitratePeer) Send(message protocol.Message) {
 	if _, isBitrate := message.(*protocol.Bitrate); isBitrate {
 		p.hasBitrate.Store(true)

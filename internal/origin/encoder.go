@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net/http"
 	"time"
 
@@ -46,7 +47,7 @@ func (o *origin) serveEncoder(ctx context.Context, writer http.ResponseWriter, r
 	}
 	defer socket.Close()
 	defer context.AfterFunc(ctx, socket.Close)()
-	peer := &encoderPeer{origin: o, socket: socket, output: encoderOutput{socket: socket}}
+	peer := &encoderPeer{origin: o, socket: socket, output: encoderOutput{socket: socket}, requestPhase: rand.N(requestCycle)}
 	if refusal, ok := errors.AsType[*protocol.Error](o.runEncoder(ctx, peer)); ok {
 		o.Logger.Warn("encoder refused", "match", peer.assignment.Match, "remote", request.RemoteAddr, "error", refusal)
 		socket.Send(refusal)

@@ -54,6 +54,7 @@ type origin struct {
 	*streamhost.Host[*match]
 	encoderLoop *wsconn.Loop
 	capacity    *capacity
+	handover    handover
 	replicator  *replicator.Replicator
 	commands    *prometheus.CounterVec
 	ends        *endReporter
@@ -118,6 +119,7 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err err
 	o.Supervise(ctx, ingest.TickInterval,
 		func() {
 			o.capacity.addSample(o.encoderLoop.GetReadDelay(), o.Engine.Controller.GetStatus().RelayCount)
+			o.handover.update(clock.Now(), o.HostMonitor.GetStatus(), o.capacity.GetUtilization(), o.replicator.MeasureSharedLag())
 			activeCount = o.tickMatches(ctx.Err() != nil)
 		},
 		func() bool { return activeCount == 0 })

@@ -39,6 +39,7 @@ type encoderPeer struct {
 	config       protocol.StreamConfig
 	output       encoderOutput
 	usesBackfill bool
+	requestPhase time.Duration // see handover.getPreference
 	// liveConfig is config as subscribers get it. It is nil unless the match has a spectator delay.
 	liveConfig *protocol.StreamConfig
 
@@ -54,6 +55,10 @@ type encoderPeer struct {
 }
 
 func (p *encoderPeer) HasLostPacket() bool { return p.hasLostPacket }
+
+func (p *encoderPeer) GetMovePreference(now time.Duration) protocol.MovePreference {
+	return p.origin.handover.getPreference(now, p.requestPhase, p.isActive)
+}
 
 // detectPacketLoss follows each message. A standby's heartbeats are closer together than TCP's
 // retransmission timeout, so the packet after a lost one arrives out of order.

@@ -17,6 +17,7 @@ import (
 	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/internal/netio/rawsocket"
 	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/node/utilization"
 	"tuvalo.example/spectator/internal/node/version"
 	"tuvalo.example/spectator/protocol"
 )
@@ -48,6 +49,8 @@ type Config struct {
 	Identities *cluster.IdentitySet
 	// IsStarting supplies Heartbeat.IsStarting. It may be nil.
 	IsStarting func() bool
+	// GetHostStatus supplies Node.Stalling and Load.WithheldPercent. It may be nil.
+	GetHostStatus func() utilization.HostStatus
 }
 
 // coordinatorLink is the agent's state for one coordinator.
@@ -64,6 +67,7 @@ type Agent struct {
 	self            cluster.Node
 	identities      *cluster.IdentitySet
 	isStarting      func() bool
+	getHostStatus   func() utilization.HostStatus
 	instance        uint64
 	createdAt       time.Duration
 	logger          *slog.Logger
@@ -105,6 +109,7 @@ func New(config Config) *Agent {
 		drainRequested: make(chan struct{}), merger: newMerger(len(config.Coordinators)),
 		firstResults: make(chan error, len(config.Coordinators)), revocationsChanged: make(chan struct{}, 1),
 		replacementErrors: make(chan error, 1), identities: config.Identities, isStarting: config.IsStarting,
+		getHostStatus: config.GetHostStatus,
 	}
 	agent.heartbeatClient.Transport = versionCheckingTransport{agent.heartbeatClient.Transport.(*http.Transport)}
 	if agent.logger == nil {
@@ -225,6 +230,10 @@ func (a *Agent) sampleStatus() cluster.NodeStatus {
 	}
 	if source := a.loadSource.Load(); source != nil {
 		status.Load = (*source)()
+	}
+	if a.getHostStatus != nil {
+		host := a.getHostStatus()
+		status.Stalling, status.Load.WithheldPercent = host.IsStalling, int(100*host.WithheldShare)
 	}
 	status.Load.Version = version.String()
 	status.Load.UptimeMillis = (clock.Now() - a.createdAt).Milliseconds()

@@ -24,7 +24,7 @@ type RelayReport struct {
 	Host string
 	// Usable is false for a relay that must not appear in tickets.
 	Usable bool
-	// Suspect is true for a relay whose heartbeat is late. It comes last.
+	// Suspect is true for a relay whose heartbeat is late, or whose host stalls. It comes last.
 	Suspect bool
 	// Load needs Utilization, CoreCount and ViewerCount.
 	Load cluster.Load

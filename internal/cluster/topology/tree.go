@@ -90,6 +90,9 @@ func FindSources(view *cluster.View, match, self string, current Position) Sourc
 			relaysBySite[node.Site] = append(relaysBySite[node.Site], scoreRelay(match, id))
 		}
 	}
+	for site, relays := range relaysBySite {
+		relaysBySite[site] = removeStallingRelays(view, relays)
+	}
 	own := scoreRelay(match, self)
 	parents := findParents(view, relaysBySite[ownSite], own, current)
 	if hasSites := len(relaysBySite) > 1; len(parents) > 0 {
@@ -109,6 +112,15 @@ func FindSources(view *cluster.View, match, self string, current Position) Sourc
 		return Sources{FeedLimit: directFeedLimit}
 	}
 	return Sources{Parents: findParents(view, entries, own, current), FeedLimit: feedLimit}
+}
+
+// removeStallingRelays keeps all of relays unless most of them can take over the children of the others.
+func removeStallingRelays(view *cluster.View, relays []scoredRelay) []scoredRelay {
+	isStalling := func(relay scoredRelay) bool { return view.Nodes[relay.id].Stalling }
+	if remaining := slices.DeleteFunc(slices.Clone(relays), isStalling); 2*len(remaining) > len(relays) {
+		return remaining
+	}
+	return relays
 }
 
 func listHigherRelays(relays []scoredRelay, own scoredRelay) []scoredRelay {

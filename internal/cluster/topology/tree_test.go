@@ -79,3 +79,24 @@ func TestTreeHasTwoRootsAndSpreadsOrphans(t *testing.T) {
 		}
 	}
 }
+
+func TestStallingRelaysFeedNoChildWhileMostAreHealthy(t *testing.T) {
+	const relayCount = 10
+	for stallingCount, feedsChild := range map[int]bool{1: false, 4: false, 5: true} {
+		view, hasChild := buildView(relayCount, 2), false
+		for index := range stallingCount {
+			node := view.Nodes[formatRelayID(index)]
+			node.Stalling = true
+			view.Nodes[node.ID] = node
+		}
+		for index := range 20 * relayCount {
+			match, self := fmt.Sprint("match-", index/relayCount), formatRelayID(index%relayCount)
+			for _, parent := range FindSources(view, match, self, Position{Parent: formatRelayID(0)}).Parents {
+				hasChild = hasChild || parent.Stalling
+			}
+		}
+		if hasChild != feedsChild {
+			t.Errorf("with %d of %d relays stalling, one of them is a parent: %t", stallingCount, relayCount, hasChild)
+		}
+	}
+}

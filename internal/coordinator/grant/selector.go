@@ -143,7 +143,7 @@ func rankHealth(node cluster.NodeStatus) int {
 		return 3
 	case !node.Ready || node.Load.Utilization >= 1 || node.Load.Archive != nil && node.Load.Archive.Error != "":
 		return 2
-	case node.SlowLagMillis > 0:
+	case node.IsSlow():
 		return 1
 	}
 	return 0

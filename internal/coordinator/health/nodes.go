@@ -44,7 +44,7 @@ func GetNodeState(node *cluster.NodeStatus) string {
 		return stateUnready
 	case (node.Role.IsStateless() || node.Role == cluster.RoleOrigin) && (node.Load.Full || node.Load.Utilization >= 1):
 		return stateFull
-	case node.SlowLagMillis > 0:
+	case node.IsSlow():
 		return stateSlow
 	}
 	return stateReady
@@ -148,6 +148,11 @@ func listProblems(nodes []cluster.NodeStatus) (problems []cluster.NodeProblem) {
 	for _, node := range nodes {
 		if !node.Stale && slices.ContainsFunc(node.Load.Matches, hasStarvedViewers) {
 			addNode("Not receiving a watched match", node.ID)
+		}
+	}
+	for _, node := range nodes {
+		if node.Live && node.Stalling {
+			addNode("The host has withheld CPU time in the last 30 s", node.ID)
 		}
 	}
 	for _, node := range nodes {

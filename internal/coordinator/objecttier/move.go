@@ -161,7 +161,7 @@ func (t *Tier) uploadFrames(ctx context.Context, match *cluster.MatchRecord) (cl
 	}
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	slices.SortStableFunc(nodes, func(a, b membership.Report) int {
-		return cluster.CompareBools(a.SlowLagMillis > 0, b.SlowLagMillis > 0)
+		return cluster.CompareBools(a.IsSlow(), b.IsSlow())
 	})
 	request := nodeapi.UploadRequest{Match: *match, URL: t.GetLocation(), Directory: *directory}
 	var firstError error

@@ -24,7 +24,7 @@ func (p *planner) selectSlowVoters(
 	linksByMatch := map[cluster.MatchKey]map[string]cluster.ArchiveLink{}
 	for _, origin := range origins {
 		for _, load := range origin.Load.Matches {
-			if load.Publishing && origin.SlowLagMillis == 0 { // other archive nodes do not help a slow origin
+			if load.Publishing && !origin.IsSlow() { // other archive nodes do not help a slow origin
 				linksByMatch[load.Key] = origin.Load.ArchiveLinks
 			}
 		}
@@ -49,7 +49,7 @@ func (p *planner) selectSlowVoters(
 			}
 		}
 		hasAlternative := slices.ContainsFunc(p.archives, func(node cluster.NodeStatus) bool {
-			return slowest != "" && p.isHealthy(node) && !slices.Contains(match.ListStoringNodes(), node.ID)
+			return slowest != "" && p.isHealthy(node) && !node.Stalling && !slices.Contains(match.ListStoringNodes(), node.ID)
 		})
 		if hasAlternative && !match.NeedsDecision() && (fastCount < nodeapi.Quorum || !isHandingOver[slowest]) {
 			slowVoters[match.Key()], isHandingOver[slowest] = slowest, true

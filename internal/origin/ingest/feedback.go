@@ -129,7 +129,7 @@ func (m *Match) Tick(now time.Duration) {
 }
 
 func (m *Match) sendStatus(now time.Duration, encoder *Encoder, status protocol.OriginStatus) {
-	status.HasLostPacket = encoder.peer.HasLostPacket()
+	status.HasLostPacket, status.MovePreference = encoder.peer.HasLostPacket(), encoder.peer.GetMovePreference(now)
 	archiveError := encoder.peer.CheckArchive()
 	if archiveError != nil {
 		status.SaveError = archiveError.Error()

@@ -38,6 +38,8 @@ type Peer interface {
 	// IsSavingSlow reports whether fewer than a quorum of archive nodes keep up, or before StartSaving
 	// whether that was so recently. It has no meaning while CheckArchive fails.
 	IsSavingSlow() bool
+	// GetMovePreference returns whether the encoder should leave this origin, or not come to it.
+	GetMovePreference(now time.Duration) protocol.MovePreference
 	// StartSaving prepares to save the frames after savedThrough. Another origin may have saved those up to sentThrough.
 	StartSaving(savedThrough, sentThrough uint32)
 	// SaveFrame takes ownership of frame, and later sends Saved.

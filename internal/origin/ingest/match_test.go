@@ -40,6 +40,8 @@ func (r *recorder) Send(message protocol.Message)          { r.sent = append(r.s
 func (r *recorder) Refuse(err error)                       { r.refusal = err }
 func (r *recorder) SaveFrame(frame *protocol.Frame)        { r.saved = append(r.saved, frame.Sequence) }
 
+func (*recorder) GetMovePreference(time.Duration) (none protocol.MovePreference) { return none }
+
 func (r *recorder) Append(frame *protocol.Frame) bool {
 	r.appended = append(r.appended, frame.Sequence)
 	return true

@@ -83,6 +83,22 @@ func (r *Replicator) CountFastNodes(archives []string, isNewWork bool) (count in
 	return count
 }
 
+// MeasureSharedLag returns the least lag of the connected links that carry a match, or 0 without any.
+func (r *Replicator) MeasureSharedLag() time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now, lags := clock.Now(), []time.Duration(nil)
+	for _, link := range r.links {
+		if len(link.replicas) > 0 && link.failure == nil {
+			lags = append(lags, link.measureLag(now))
+		}
+	}
+	if len(lags) == 0 {
+		return 0
+	}
+	return slices.Min(lags)
+}
+
 // DescribeLinks returns the links that have recently carried a match, by archive node.
 func (r *Replicator) DescribeLinks() map[string]cluster.ArchiveLink {
 	r.mutex.Lock()

@@ -113,7 +113,8 @@ type Upstream struct {
 	caughtUpAt  time.Duration // syncedAt without regard to skipped frames
 	hasSynced   bool
 	minRTT      time.Duration
-	// isIdle is true if frames have stopped since chunkAt, although some source answers.
+	// isIdle is true if frames have stopped since chunkAt, although some source answers. Stalls of this process
+	// move chunkAt, because frames may wait in one socket while a Pong is read from another.
 	isIdle  bool
 	chunkAt time.Duration
 
@@ -224,11 +225,19 @@ func (u *Upstream) Deadline() time.Duration {
 // dispatch passes an event to every session. All of them resume from the
 // stream's position, whichever link filled it.
 func (u *Upstream) dispatch(now time.Duration, deliver func(*subscription.Session)) {
+	u.discountStall(now)
 	for _, l := range u.links {
 		l.session.SetCursor(u.cursor)
 		deliver(l.session)
 	}
 	u.update(now)
+}
+
+// discountStall takes the lateness of the tick for time in which this process did not run.
+func (u *Upstream) discountStall(now time.Duration) {
+	if now > u.tickAt {
+		u.chunkAt, u.tickAt = u.chunkAt+now-u.tickAt, now
+	}
 }
 
 func (u *Upstream) appendFrame(now time.Duration, source *link, frame *protocol.Frame) {
@@ -261,6 +270,7 @@ func (u *Upstream) update(now time.Duration) {
 	if u.status.Ended {
 		return
 	}
+	u.discountStall(now)
 	u.updateSyncedTime(now)
 	slack := reconnectRoundTrips * min(u.minRTT, protocol.HeartbeatInterval)
 	if !u.hasSynced { // the round trip is unknown, and the source may be in a distant site

@@ -163,3 +163,14 @@ func TestRelayWithoutT1IsStarved(t *testing.T) {
 	}
 	f.expectStates(protocol.StateHealthy, protocol.StateStarved, protocol.StateHealthy)
 }
+
+func TestStalledRootDoesNotMoveTheEncoder(t *testing.T) {
+	f := newFixture(t)
+	active, standby := f.FindOpen("active").Accept(protocol.StateHealthy), f.FindOpen("standby").Accept(protocol.StateHealthy)
+	active.Send(f.captureFrame())
+	f.Now += 240 * time.Millisecond
+	standby.Send(&protocol.Pong{ClientTime: f.Now, ServerTime: f.Now}) // the active origin's frames have not been read yet
+	if f.waitForReport(standby).Idle {
+		t.Error("the root reports its own stall as a lack of frames")
+	}
+}

@@ -27,7 +27,7 @@ const (
 	maxBackoff       = 500 * time.Millisecond
 	// overloadBackoffFactor keeps the TLS handshakes of a refused encoder cheaper than its frames would be.
 	overloadBackoffFactor = 8
-	// lookupInterval separates two requests for the origins' addresses while one cannot be dialed.
+	// lookupInterval separates two requests for the origins' addresses.
 	lookupInterval = 5 * time.Second
 )
 
@@ -237,12 +237,18 @@ func (s *Session) disconnect(now time.Duration, link *originLink, err error) {
 		initial, limit = overloadBackoffFactor*initial, overloadBackoffFactor*limit
 	}
 	link.dialAt = now + transport.GetBackoff(s.random, initial, limit, link.failureCount)
-	if link.failureCount++; link.failureCount > 1 && now >= s.lookupAt {
-		s.lookupAt = now + lookupInterval
-		s.handler.RequestOrigins()
+	if link.failureCount++; link.failureCount > 1 {
+		s.requestOrigins(now)
 	}
 	if link == s.active {
 		s.active = nil
+	}
+}
+
+func (s *Session) requestOrigins(now time.Duration) {
+	if now >= s.lookupAt {
+		s.lookupAt = now + lookupInterval
+		s.handler.RequestOrigins()
 	}
 }
 

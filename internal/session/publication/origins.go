@@ -58,7 +58,18 @@ func (s *Session) isBetterThanActive(now time.Duration, standby *originLink) boo
 	canSave := standby.state == protocol.StateHealthy && now >= standby.recoveredAt &&
 		(standby.status.HasRoots || !active.status.HasRoots)
 	savesFaster := active.status.IsSavingSlow && !standby.status.IsSavingSlow && !standby.wasSlow
-	return canSave && (active.state == protocol.StateStarved || savesFaster)
+	return canSave && (active.state == protocol.StateStarved || savesFaster || active.status.RequestsMove && standby.hasRoom())
+}
+
+// hasRoom reports whether the standby should take a match that still works on the active origin.
+func (l *originLink) hasRoom() bool { return l.accepted && !l.status.IsBusy && !l.status.IsSavingSlow }
+
+// lookUpOriginWithRoom asks for another origin if the active one requests a move, and no standby has room.
+func (s *Session) lookUpOriginWithRoom(now time.Duration) {
+	isAlternative := func(link *originLink) bool { return link != s.active && link.hasRoom() }
+	if s.active.status.RequestsMove && !slices.ContainsFunc(s.origins, isAlternative) {
+		s.requestOrigins(now)
+	}
 }
 
 // updateSlowOrigins lets each origin be tried once until saving catches up. An idle standby cannot know

@@ -2,6 +2,8 @@
 package origintest
 
 import (
+	"time"
+
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/origin/replicator"
 	"tuvalo.example/spectator/protocol"
@@ -34,6 +36,9 @@ func (*Archive) IsSavingSlow() bool { return false }
 
 // HasLostPacket implements ingest.Peer.
 func (*Archive) HasLostPacket() bool { return false }
+
+// GetMovePreference implements ingest.Peer.
+func (*Archive) GetMovePreference(time.Duration) (none protocol.MovePreference) { return none }
 
 // FindMissing implements ingest.Peer.
 func (a *Archive) FindMissing() (missing record.Range, hasRoom bool) {

@@ -44,7 +44,18 @@ function isBetterThanActive(now, standby, active) {
   const canSave = standby.state === SourceState.HEALTHY && now >= standby.recoveredAt &&
     (standby.status.has_roots || !active.link.status.has_roots);
   const savesFaster = active.link.status.saving_slow && !standby.status.saving_slow && !standby.wasSlow;
-  return canSave && (active.link.state === SourceState.STARVED || savesFaster);
+  const isRequested = active.link.status.move_requested && hasRoom(standby);
+  return canSave && (active.link.state === SourceState.STARVED || savesFaster || isRequested);
+}
+
+/** Returns whether a standby should take a match that still works on the active origin. @param {OriginLink} standby */
+function hasRoom({ accepted, status }) {
+  return accepted && !status.busy && !status.saving_slow;
+}
+
+/** Returns whether `active` requests a move, and no standby has room. @param {OriginLink[]} links @param {OriginLink} active */
+export function needsOriginWithRoom(links, active) {
+  return Boolean(active.status.move_requested) && !links.some((link) => link !== active && hasRoom(link));
 }
 
 /** @param {number} now @param {OriginLink} standby @param {ActiveOrigin} active */

@@ -1,15 +1,22 @@
 import { ClockEstimator } from './clock.js';
+import { getBackoff } from './driver.js';
 import { MILLISECOND, SECOND, SourceState, getChunkHeaderSize } from './protocol.js';
 
 /**
  * @import {Transport} from './driver.js'
- * @import {Chunk, Endpoint, Message} from './protocol.js'
+ * @import {Chunk, Endpoint, Message, TuvaloError} from './protocol.js'
  */
 
 /** The time without progress after which a connection is dialed again. */
 export const CONNECTION_TIMEOUT = 4 * SECOND;
 /** How often an origin that gets no frames hears the newest frame's identifier. */
 export const PUBLISHER_HEARTBEAT_INTERVAL = 200 * MILLISECOND;
+const FIRST_PING_INTERVAL = 200 * MILLISECOND;
+const MAX_PING_INTERVAL = 5 * SECOND;
+const INITIAL_BACKOFF = 100 * MILLISECOND;
+const MAX_BACKOFF = 500 * MILLISECOND;
+/** Keeps the TLS handshakes of a refused encoder cheaper than its frames would be. */
+const OVERLOAD_BACKOFF_FACTOR = 8;
 
 /** The part of an OriginLink that a disconnection resets. */
 class OriginConnection {
@@ -72,6 +79,21 @@ export class OriginLink extends OriginConnection {
   closeConnection() {
     this.transport.close(this.id);
     Object.assign(this, new OriginConnection());
+  }
+
+  /** Closes the connection, and plans the next one. @param {number} now @param {TuvaloError} error */
+  failConnection(now, error) {
+    this.closeConnection();
+    this.lastError = `${this.endpoint.node}: ${error.message}`;
+    const factor = error.code === 'overloaded' ? OVERLOAD_BACKOFF_FACTOR : 1;
+    this.dialAt = now + getBackoff(factor * INITIAL_BACKOFF, factor * MAX_BACKOFF, this.failureCount++);
+  }
+
+  /** @param {number} now */
+  sendPing(now) {
+    this.pingedAt = now;
+    this.pingInterval = Math.min(Math.max(2 * this.pingInterval, FIRST_PING_INTERVAL), MAX_PING_INTERVAL);
+    this.send({ type: 'Ping', client_time: now });
   }
 
   /** @param {Message} message */

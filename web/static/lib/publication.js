@@ -1,11 +1,10 @@
 // The encoder's side of the protocol as a pure state machine. It behaves like
 // internal/session/publication, as the session tests in web/ check.
 
-import { getBackoff } from './driver.js';
 import { FrameNumbering } from './frame-numbering.js';
 import { FrameSender } from './frame-sender.js';
 import { KeyframeLimiter } from './keyframe-limiter.js';
-import { ACTIVE_SILENCE_TIMEOUT, chooseOrigin, replaceLossyStandbys, updateSlowOrigins } from './origin-choice.js';
+import { ACTIVE_SILENCE_TIMEOUT, chooseOrigin, needsOriginWithRoom, replaceLossyStandbys, updateSlowOrigins } from './origin-choice.js';
 import { CONNECTION_TIMEOUT, OriginLink, PUBLISHER_HEARTBEAT_INTERVAL, updateOriginLinks } from './origin-link.js';
 import { MAX_FRAME_AGE, MILLISECOND, SECOND, SourceState, TuvaloError, parseMessage, toTuvaloError } from './protocol.js';
 import { ResendBuffer } from './resend-buffer.js';
@@ -25,17 +24,11 @@ import { StallDetector } from './stall.js';
  * @property {(error?: TuvaloError) => void} handleFinish The last call. It has no error if the match ended with every frame saved.
  */
 
-const FIRST_PING_INTERVAL = 200 * MILLISECOND;
-const MAX_PING_INTERVAL = 5 * SECOND;
 /** With a round trip, it replaces CONNECTION_TIMEOUT while frames wait. Each failure adds TIMEOUT_INCREMENT. */
 const OUTAGE_TIMEOUT = MAX_FRAME_AGE;
 const TIMEOUT_INCREMENT = 100 * MILLISECOND;
 const TIMEOUT_REASON = 'no response';
-const INITIAL_BACKOFF = 100 * MILLISECOND;
-const MAX_BACKOFF = 500 * MILLISECOND;
-/** Keeps the TLS handshakes of a refused encoder cheaper than its frames would be. */
-const OVERLOAD_BACKOFF_FACTOR = 8;
-/** Separates two requests for the origins' addresses while one cannot be dialed. */
+/** Separates two requests for the origins' addresses. */
 const LOOKUP_INTERVAL = 5 * SECOND;
 /** How long a standby that was starved must be healthy to replace a starved origin. */
 const RECOVERY_PERIOD = 3 * SECOND;
@@ -179,6 +172,7 @@ export class Publication {
     const next = chooseOrigin(now, this.#links, this.#describeActive());
     if (next) this.#activateOrigin(now, next);
     if (this.#active) replaceLossyStandbys(now, this.#links, this.#active);
+    if (this.#active && needsOriginWithRoom(this.#links, this.#active)) this.#requestOrigins(now);
     if (this.#active && this.#sender?.sendFrames(now, this.#numbering.newestKeyframe)) this.#keyframes.addRequest(now, this.#numbering.newest);
     this.#sendEnd();
     if (this.#active && this.#saveStatus.updateReason(this.#active.status.save_error ?? '', this.#savedThrough, this.frameCount)) {
@@ -316,11 +310,7 @@ export class Publication {
       link.heartbeatAt = now + PUBLISHER_HEARTBEAT_INTERVAL;
       link.send({ type: 'Heartbeat', state: SourceState.HEALTHY, epoch: this.#grant.epoch, sequence: this.#sender?.receivedThrough ?? 0 });
     }
-    if (link.accepted && now >= this.#getPingTime(link)) {
-      link.pingedAt = now;
-      link.pingInterval = Math.min(Math.max(2 * link.pingInterval, FIRST_PING_INTERVAL), MAX_PING_INTERVAL);
-      link.send({ type: 'Ping', client_time: now });
-    }
+    if (link.accepted && now >= this.#getPingTime(link)) link.sendPing(now);
   }
 
   /** @param {OriginLink} link */
@@ -352,15 +342,16 @@ export class Publication {
 
   /** @param {number} now @param {OriginLink} link @param {unknown} error */
   #disconnectLink(now, link, error) {
-    link.closeConnection();
-    link.lastError = `${link.endpoint.node}: ${toTuvaloError(error).message}`;
-    const factor = toTuvaloError(error).code === 'overloaded' ? OVERLOAD_BACKOFF_FACTOR : 1;
-    link.dialAt = now + getBackoff(factor * INITIAL_BACKOFF, factor * MAX_BACKOFF, link.failureCount++);
-    if (link.failureCount > 1 && now >= this.#lookupAt) {
-      this.#lookupAt = now + LOOKUP_INTERVAL;
-      this.#handler.requestOrigins();
-    }
+    link.failConnection(now, toTuvaloError(error));
+    if (link.failureCount > 1) this.#requestOrigins(now);
     if (link === this.#active) this.#active = undefined;
+  }
+
+  /** @param {number} now */
+  #requestOrigins(now) {
+    if (now < this.#lookupAt) return;
+    this.#lookupAt = now + LOOKUP_INTERVAL;
+    this.#handler.requestOrigins();
   }
 
   /** @param {number} now @param {OriginLink} link */

@@ -1,0 +1,94 @@
+package utilization
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// journal/stalling-hosts.md has the measurements behind these values.
+const (
+	hostSampleInterval = 250 * time.Millisecond
+	// A host stalls if it has withheld stallingShare in the mean of hostSampleCount samples. The
+	// ignoredSampleCount largest do not count, because a pause of any length is one sample.
+	stallingShare                       = 0.2
+	hostSampleCount, ignoredSampleCount = 20, 2
+	// hostProbation follows the last such mean, so that work does not return between two periods of stalls.
+	hostProbation = 30 * time.Second
+)
+
+// HostStatus says whether a node's host grants it CPU time.
+type HostStatus struct {
+	// WithheldShare is that of a WithheldFilter.
+	WithheldShare float64
+	// IsStalling is true while the host keeps withholding CPU time, and for 30 s after that.
+	IsStalling bool
+}
+
+// HostMonitor measures a HostStatus. Its zero value reports a healthy host.
+type HostMonitor struct {
+	status atomic.Pointer[HostStatus]
+
+	// Run owns the remaining fields.
+	filter       WithheldFilter
+	samples      [hostSampleCount]float64
+	probationEnd time.Time
+}
+
+// GetStatus is safe for concurrent use.
+func (m *HostMonitor) GetStatus() HostStatus {
+	if status := m.status.Load(); status != nil {
+		return *status
+	}
+	return HostStatus{}
+}
+
+// Run measures until ctx ends.
+func (m *HostMonitor) Run(ctx context.Context, logger *slog.Logger) {
+	var meter StallMeter
+	for earlier, readAt := meter.ReadCPUTimes(), time.Now(); ; {
+		if _, err := meter.Sleep(ctx, MinStall); err != nil {
+			return
+		}
+		now := time.Now()
+		if now.Sub(readAt) < hostSampleInterval {
+			continue
+		}
+		times, wasStalling := meter.ReadCPUTimes(), m.GetStatus().IsStalling
+		m.addSample(now, times.getHostShareSince(earlier, now.Sub(readAt), ReadCoreCount))
+		earlier, readAt = times, now
+		if status := m.GetStatus(); status.IsStalling && !wasStalling {
+			logger.Warn("the host withholds CPU time; other nodes take over", "withheld_percent", int(100*status.WithheldShare))
+		} else if wasStalling && !status.IsStalling {
+			logger.Info("the host grants CPU time again")
+		}
+	}
+}
+
+// getHostShareSince returns the withheld share, without the time that this process or others of the same
+// kernel have used. Such competition follows from the load, and each role's admission measures it.
+func (t CPUTimes) getHostShareSince(earlier CPUTimes, elapsed time.Duration, readCoreCount func() float64) float64 {
+	withheld, stolen := t.GetWithheldSharesSince(earlier, elapsed)
+	if withheld == stolen {
+		return stolen
+	}
+	ownShare, _ := t.GetSharesSince(earlier, elapsed, readCoreCount())
+	usedSeconds := t.cores.tasks + t.cores.interrupts - earlier.cores.tasks - earlier.cores.interrupts
+	return max(stolen, min(withheld, 1-ownShare, 1-GetRatio(usedSeconds, t.cores.count)/elapsed.Seconds()))
+}
+
+func (m *HostMonitor) addSample(now time.Time, withheldShare float64) {
+	m.filter.AddSample(withheldShare)
+	copy(m.samples[1:], m.samples[:])
+	m.samples[0] = withheldShare
+	var sum float64
+	for _, sample := range slices.Sorted(slices.Values(m.samples[:]))[:hostSampleCount-ignoredSampleCount] {
+		sum += sample
+	}
+	if sum >= stallingShare*(hostSampleCount-ignoredSampleCount) {
+		m.probationEnd = now.Add(hostProbation)
+	}
+	m.status.Store(&HostStatus{WithheldShare: m.filter.Share, IsStalling: now.Before(m.probationEnd)})
+}
