@@ -22,6 +22,19 @@ until `--object-store-adopt`.
 
 A deletion finds no object. Either none was uploaded, or a paused coordinator is about to write the record. So every deletion stores a tombstone in the bucket, and is not confirmed during an outage.
 
+## The position of an alias
+
+The index by ID has only original IDs, and a list first showed an alias at that position. `a.3f9a01c2b7de` then preceded `a-1`, a search for `a.3f` missed it, and a page could exceed its limit.
+
+| Option | Result |
+|---|---|
+| An index of the matches that have an alias | Whether one has it depends on etcd and on other directories, and changes without a write to the bucket |
+| An entry for every match's possible alias | A further write for each match, and half of each page would be empty |
+| Looking up the prefixes of the cursor that end before `-`, `.` or its end (chosen) | No new object. A page costs one more lookup for its cursor, and one for each such prefix whose aliases sort within it |
+
+That needs the alias to extend the ID, and an alias keeps only 115 characters. Such an alias could be listed, but every request for it was `unknown_match`. A scan of the IDs with the same 115 characters
+would grow with history, so only longer IDs get an entry in `aliases/`, which costs a page one list. An upload from before that index has no entry until its next `keep`.
+
 ## Wrong guesses
 
 - The first design wrote the record into the bucket before etcd knew the object. Two coordinators could then write one version with two objects, and the winner would remove the loser's

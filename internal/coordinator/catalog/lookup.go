@@ -145,7 +145,7 @@ func (c *Catalog) listKeysOfID(ctx context.Context, node, id string) (keys []clu
 		keys = append(keys, listKeys(entries)...)
 		return nil
 	}
-	for _, name := range store.ListOriginalIDs(id) {
+	for _, name := range cluster.ListOriginalIDs(id) {
 		keys = append(keys, cluster.MatchKey(name)) // of segment format 1
 		err = errors.Join(err, c.visitInventory(ctx, node, cluster.FormatKeyPrefix(name), addKeys))
 	}

@@ -52,8 +52,17 @@ func (t *Tier) CompletePage(
 		entries = append(entries, listEntry{cursor: query.FormatCursor(&matches[index].MatchRecord), match: &matches[index]})
 	}
 	entries, next = cutPage(entries, chooseEarlier(next, storedNext), query.Limit)
-	matches, err = t.resolveEntries(ctx, &query, entries)
-	return matches, next, err
+	if entries, err = t.resolveEntries(ctx, &query, entries, next); err != nil {
+		return nil, "", err
+	}
+	entries, next = cutPage(entries, next, query.Limit) // one ID can have several matches, and an alias has its own position
+	page, isListed := make([]store.Match, 0, len(entries)), map[cluster.MatchKey]bool{}
+	for _, entry := range entries {
+		if key := entry.match.Key(); !isListed[key] {
+			page, isListed[key] = append(page, *entry.match), true
+		}
+	}
+	return page, next, nil
 }
 
 // chooseEarlier takes an empty cursor for the end of the list.
@@ -80,6 +89,11 @@ func (t *Tier) listEntries(ctx context.Context, query *cluster.ListQuery) (entri
 			for _, id := range ids {
 				entries = append(entries, listEntry{cursor: id, id: id})
 			}
+			aliases, aliasNext, aliasError := t.bucket.ListAliases(ctx, directories[index], query.Prefix, query.After, limit)
+			for _, alias := range aliases {
+				entries = append(entries, listEntry{cursor: alias.ID, id: alias.OriginalID})
+			}
+			directoryNext, err = chooseEarlier(directoryNext, aliasNext), cmp.Or(err, aliasError)
 		}
 		if before == "" || directoryNext < before {
 			next = chooseEarlier(next, directoryNext)
@@ -104,50 +118,62 @@ func cutPage(entries []listEntry, next string, limit int) ([]listEntry, string) 
 	return entries, next
 }
 
-// resolveEntries looks up each ID as a request for it would, because an index can name a match that is deleted. A match
-// with an alias is listed at the position of its original ID.
-func (t *Tier) resolveEntries(ctx context.Context, query *cluster.ListQuery, entries []listEntry) (page []store.Match, err error) {
-	recordsByID := map[string]*[]bucket.Record{}
+// listPassedIDs returns the IDs before the page of query whose aliases can be on it. next is the page's last cursor, or
+// empty. An alias extends its original ID, so every cursor between the two starts with that ID.
+func listPassedIDs(query *cluster.ListQuery, next string) (ids []string) {
+	if query.IsByEnd {
+		return nil
+	}
+	after, before := query.GetCursorRange()
+	end := chooseEarlier(next, before)
+	for length := 1; length <= min(len(after), cluster.AliasStemLength); length++ {
+		aliasPrefix := after[:length] + cluster.AliasSeparator
+		if after[:min(length+1, len(after))] <= aliasPrefix && (end == "" || aliasPrefix < end) {
+			ids = append(ids, after[:length])
+		}
+	}
+	return ids
+}
+
+// resolveEntries returns an entry with a match for each one that query selects, and may repeat some or exceed next. It
+// looks up each ID as a request for it would, because an index can name a match that is deleted or has an alias.
+func (t *Tier) resolveEntries(ctx context.Context, query *cluster.ListQuery, entries []listEntry, next string) ([]listEntry, error) {
+	var resolved []listEntry
+	ids := listPassedIDs(query, next)
+	for _, entry := range entries {
+		if entry.match == nil {
+			ids = append(ids, entry.id)
+		} else {
+			resolved = append(resolved, entry)
+		}
+	}
+	stored, err := t.findMatches(ctx, slices.Compact(slices.Sorted(slices.Values(ids))))
+	for index := range stored {
+		listed := stored[index].MatchRecord
+		if query.IsByEnd && stored[index].Revision == store.ReleasedRevision {
+			listed.Match = listed.Key().Name() // the index by end time has this ID, which only orders equal times
+		}
+		// A record in etcd counts too, because it may have returned there since etcd's page was read.
+		if query.Selects(&listed) {
+			resolved = append(resolved, listEntry{cursor: query.FormatCursor(&listed), match: &stored[index]})
+		}
+	}
+	return resolved, err
+}
+
+// findMatches returns the result of assignIDs for all records of the distinct original IDs in ids.
+func (t *Tier) findMatches(ctx context.Context, ids []string) ([]store.Match, error) {
+	records := make([][]bucket.Record, len(ids))
 	lookups, lookupContext := errgroup.WithContext(ctx)
 	lookups.SetLimit(listConcurrency)
-	for _, entry := range entries {
-		if entry.match == nil && recordsByID[entry.id] == nil {
-			found := new([]bucket.Record)
-			recordsByID[entry.id] = found
-			lookups.Go(func() (err error) {
-				*found, err = t.bucket.FindByID(lookupContext, entry.id)
-				return err
-			})
-		}
+	for index, id := range ids {
+		lookups.Go(func() (err error) {
+			records[index], err = t.bucket.FindByID(lookupContext, id)
+			return err
+		})
 	}
 	if err := lookups.Wait(); err != nil {
 		return nil, t.redactError(err)
 	}
-	var records []bucket.Record
-	for _, found := range recordsByID {
-		records = append(records, *found...)
-	}
-	stored, err := t.assignIDs(ctx, records)
-	matchesByCursor, isListed := map[string][]store.Match{}, map[cluster.MatchKey]bool{}
-	for _, match := range stored {
-		original := match.MatchRecord
-		original.Match = match.Key().Name()
-		// etcd's page has its own records with an alias. One without may have returned to etcd since that page was read.
-		if query.Selects(&match.MatchRecord) && (match.Revision == store.ReleasedRevision || !match.IsRenamed()) {
-			cursor := query.FormatCursor(&original)
-			matchesByCursor[cursor] = append(matchesByCursor[cursor], match)
-		}
-	}
-	for _, entry := range entries {
-		candidates := matchesByCursor[entry.cursor]
-		if entry.match != nil {
-			candidates = []store.Match{*entry.match}
-		}
-		for _, match := range candidates {
-			if !isListed[match.Key()] {
-				page, isListed[match.Key()] = append(page, match), true
-			}
-		}
-	}
-	return page, err
+	return t.assignIDs(ctx, slices.Concat(records...))
 }

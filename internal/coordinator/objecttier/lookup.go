@@ -30,18 +30,23 @@ var errUnavailable = protocol.Errorf(protocol.CodeUnavailable,
 // store.ReleasedRevision, unless etcd has it again. doubt is set if the object store has not answered, although nothing
 // shows that it holds the ID. With isStart, it waits only briefly for such an ID.
 func (t *Tier) LookUpID(ctx context.Context, id string, isStart bool) (_ store.Match, doubt, err error) {
-	for _, name := range store.ListOriginalIDs(id) {
+	timeout := lookupTimeout
+	if isStart && t.bucket.MayHaveOtherDirectories() {
+		timeout = sharedStartTimeout
+	} else if isStart {
+		timeout = startTimeout
+	}
+	names, doubt := t.listOriginalIDs(ctx, id, timeout)
+	for _, name := range names {
 		guard, err := t.Store.ReadReleaseGuard(ctx, name)
 		if err != nil {
 			return store.Match{}, nil, err
 		}
-		isTaken, timeout := guard.HasID && name == id, lookupTimeout
-		if isStart && !isTaken {
-			if timeout = startTimeout; t.bucket.MayHaveOtherDirectories() {
-				timeout = sharedStartTimeout
-			}
+		isTaken, nameTimeout := guard.HasID && name == id, timeout
+		if isTaken {
+			nameTimeout = lookupTimeout
 		}
-		records, err := t.findShared(ctx, name, guard, timeout)
+		records, err := t.findShared(ctx, name, guard, nameTimeout)
 		if doubt = cmp.Or(doubt, err); err != nil && isTaken {
 			return store.Match{}, nil, err
 		}
@@ -51,6 +56,20 @@ func (t *Tier) LookUpID(ctx context.Context, id string, isStart bool) (_ store.M
 		}
 	}
 	return store.Match{}, doubt, nil
+}
+
+// listOriginalIDs is cluster.ListOriginalIDs with the ID that an alias has truncated. Only that is absent after an error.
+func (t *Tier) listOriginalIDs(ctx context.Context, id string, timeout time.Duration) ([]string, error) {
+	ids := cluster.ListOriginalIDs(id)
+	if !cluster.MayTruncateID(id) {
+		return ids, nil
+	} else if t.bucket.GetProbeError() != nil {
+		return ids, errUnavailable
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	truncated, err := t.bucket.FindTruncatedIDs(ctx, id)
+	return append(ids, truncated...), t.redactError(err)
 }
 
 // selectMatch returns the result of assignIDs for which isSelected is true, or one with the Revision 0.
@@ -119,7 +138,7 @@ func (t *Tier) assignIDs(ctx context.Context, records []bucket.Record) ([]store.
 			*match = store.Match{MatchRecord: stored.MatchRecord, Revision: store.ReleasedRevision}
 			match.EndMark = store.EndMark{EndedAt: stored.EndedAt, Uptime: stored.EndUptime}
 			if isTaken[name] || holders[index].Revision != 0 && holders[index].Key() != keys[index] {
-				match.Match, match.Incarnation = store.FormatAlias(keys[index]), keys[index]
+				match.Match, match.Incarnation = keys[index].FormatAlias(), keys[index]
 			}
 		}
 		isTaken[match.Match] = true

@@ -3,9 +3,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"fmt"
-	"regexp"
 	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -14,28 +11,8 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-const (
-	// maxTransactionSize is etcd's default --max-txn-ops.
-	maxTransactionSize = 128
-	// aliasNameLength leaves room for the suffix in a match ID of 128 characters.
-	aliasNameLength = 115
-)
-
-var aliasPattern = regexp.MustCompile(`^(.+)\.[0-9a-f]{12}$`)
-
-// formatAlias returns the ID of an imported match whose own ID belongs to another incarnation.
-func formatAlias(key cluster.MatchKey) string {
-	digest := sha256.Sum256([]byte(key))
-	return fmt.Sprintf("%.*s.%x", aliasNameLength, key.Name(), digest[:6])
-}
-
-// ListOriginalIDs returns the IDs under which the match that is now id may have been created.
-func ListOriginalIDs(id string) []string {
-	if aliasAndName := aliasPattern.FindStringSubmatch(id); aliasAndName != nil {
-		return aliasAndName
-	}
-	return []string{id}
-}
+// maxTransactionSize is etcd's default --max-txn-ops.
+const maxTransactionSize = 128
 
 // IsRenamed reports whether the match has an alias. It is then never live, because
 // origins and relays know it by its original ID.
@@ -45,7 +22,7 @@ func (m *Match) IsRenamed() bool { return m.Match != m.Key().Name() }
 // a broadcast, that is the record of its schedule, with the broadcast's key.
 func (s *Store) FindMatches(ctx context.Context, keys ...cluster.MatchKey) ([]Match, error) {
 	matches := make([]Match, len(keys))
-	for _, formatID := range []func(cluster.MatchKey) string{cluster.MatchKey.Name, formatAlias} {
+	for _, formatID := range []func(cluster.MatchKey) string{cluster.MatchKey.Name, cluster.MatchKey.FormatAlias} {
 		var ids []string
 		var indexes []int
 		for index, key := range keys {
@@ -98,7 +75,7 @@ func (s *Store) GetMatches(ctx context.Context, ids ...string) (matches []Match,
 // or if it is scheduled and its ID is taken.
 func (s *Store) InsertMatch(ctx context.Context, match Match) error {
 	key := match.Key()
-	ids := []string{key.Name(), formatAlias(key)}
+	ids := []string{key.Name(), key.FormatAlias()}
 	stored, err := s.GetMatches(ctx, ids...)
 	if err != nil {
 		return err

@@ -9,7 +9,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -92,9 +91,6 @@ func (s *Store) FinishPurge(ctx context.Context, match Match) error {
 	_, err := s.putMatch(ctx, match, nil)
 	return err
 }
-
-// FormatAlias returns the ID of a match whose own ID belongs to another incarnation.
-func FormatAlias(key cluster.MatchKey) string { return formatAlias(key) }
 
 // ListDirectories returns the directories that this cluster owns in the object store, the oldest first.
 func (s *Store) ListDirectories(ctx context.Context) (directories []string, err error) {

@@ -18,6 +18,7 @@ const (
 	framesPrefix    = "/frames/"
 	recordPrefix    = "/records/"
 	endPrefix       = "/ends/"
+	aliasPrefix     = "/aliases/"
 	tombstonePrefix = "/deleted/"
 
 	// separator precedes every character of a match ID, so names are in the order of their IDs.
@@ -89,6 +90,26 @@ func parseRecordName(directory, name string) cluster.MatchKey {
 		return ""
 	}
 	return parseKey(fields[0], fields[1])
+}
+
+// Alias is an entry of the index of the aliases that truncate their original ID. The match may not need its alias.
+type Alias struct{ ID, OriginalID string }
+
+// formatAliasName returns "" if the alias of key contains its whole ID. It omits the part of that ID that the alias has,
+// because servers limit a name's last component to 255 bytes.
+func formatAliasName(directory string, key cluster.MatchKey) string {
+	if len(key.Name()) <= cluster.AliasStemLength {
+		return ""
+	}
+	return directory + aliasPrefix + key.FormatAlias() + separator + key.Name()[cluster.AliasStemLength:]
+}
+
+func parseAliasName(directory, name string) (_ Alias, isValid bool) {
+	alias, rest, hasSeparator := strings.Cut(strings.TrimPrefix(name, directory+aliasPrefix), separator)
+	if !hasSeparator || !cluster.MayTruncateID(alias) {
+		return Alias{}, false
+	}
+	return Alias{ID: alias, OriginalID: alias[:cluster.AliasStemLength] + rest}, true
 }
 
 // End is an entry of the index by end time. It may be outdated, so only a Record decides anything.

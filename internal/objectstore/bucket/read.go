@@ -109,6 +109,39 @@ func (b *Bucket) ListIDs(ctx context.Context, directory, prefix, after string, l
 	return ids, next, err
 }
 
+// ListAliases is ListIDs for the aliases that truncate their original ID.
+func (b *Bucket) ListAliases(
+	ctx context.Context, directory, prefix, after string, limit int,
+) (aliases []Alias, next string, err error) {
+	start := directory + aliasPrefix
+	names, hasMore, err := b.Client.ListNames(ctx, start+prefix, start+formatAfter(after), limit)
+	for _, name := range names {
+		if alias, isValid := parseAliasName(directory, name); isValid {
+			aliases = append(aliases, alias)
+		}
+	}
+	if hasMore && len(aliases) > 0 {
+		next = aliases[len(aliases)-1].ID
+	}
+	return aliases, next, err
+}
+
+// FindTruncatedIDs returns the original IDs that alias truncates. It must be one for which cluster.MayTruncateID is true.
+func (b *Bucket) FindTruncatedIDs(ctx context.Context, alias string) (ids []string, err error) {
+	if protocol.ValidateMatchID(alias) != nil {
+		return nil, nil
+	}
+	directories, err := b.ListDirectories(ctx)
+	for index := 0; index < len(directories) && err == nil; index++ {
+		var found []Alias
+		found, _, err = b.ListAliases(ctx, directories[index], alias+separator, "", math.MaxInt)
+		for _, entry := range found {
+			ids = append(ids, entry.OriginalID)
+		}
+	}
+	return ids, err
+}
+
 // ListEnds is ListIDs for the entries whose cursors follow after, the newest first. It returns the latest of each key.
 func (b *Bucket) ListEnds(ctx context.Context, directory, after string, limit int) (ends []End, next string, err error) {
 	start := directory + endPrefix

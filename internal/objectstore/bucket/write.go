@@ -33,6 +33,11 @@ func (b *Bucket) PutRecord(ctx context.Context, match Record) error {
 	if !b.IsOwned(directory) {
 		return fmt.Errorf("match %q is in the directory %s of another cluster", key, directory)
 	}
+	if name := formatAliasName(directory, key); name != "" { // first, so that every listed alias can be looked up
+		if err := b.Client.PutObject(ctx, name, nil); err != nil {
+			return err
+		}
+	}
 	encoded, _ := json.Marshal(&match) // its times were decoded from JSON
 	if err := b.Client.PutObject(ctx, formatRecordName(&match), encoded); err != nil {
 		return err
@@ -86,7 +91,10 @@ func (b *Bucket) DeleteMatch(ctx context.Context, key cluster.MatchKey, endedAt 
 // deleteObjects removes the entry of the index last, so that retention finds what a crash leaves.
 func (b *Bucket) deleteObjects(ctx context.Context, directory string, key cluster.MatchKey, endedAt time.Time) error {
 	frames := formatKeyPrefix(directory, framesPrefix, key)
-	for _, prefix := range []string{formatKeyPrefix(directory, recordPrefix, key), frames, formatEndPrefix(directory, key, endedAt)} {
+	prefixes := []string{
+		formatKeyPrefix(directory, recordPrefix, key), formatAliasName(directory, key), frames, formatEndPrefix(directory, key, endedAt),
+	}
+	for _, prefix := range slices.DeleteFunc(prefixes, func(prefix string) bool { return prefix == "" }) {
 		if err := b.deleteSelected(ctx, prefix, func(string) bool { return true }); err != nil {
 			return err
 		}

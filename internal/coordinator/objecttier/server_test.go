@@ -1,0 +1,172 @@
+package objecttier
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
+	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/internal/objectstore"
+	"tuvalo.example/spectator/internal/objectstore/bucket"
+	"tuvalo.example/spectator/internal/testing/inventorytest"
+	"tuvalo.example/spectator/internal/testing/s3test"
+	"tuvalo.example/spectator/internal/testing/storetest"
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+// fixture is a Tier on a real etcd and a real object store, without archive nodes.
+type fixture struct {
+	*Tier
+	*s3test.Proxy
+	t         *testing.T
+	directory string
+	// lastEnd is the end of the latest match. Each has its own.
+	lastEnd time.Time
+}
+
+func TestTierOnARealServer(t *testing.T) {
+	t.Parallel()
+	server := s3test.Start(t)
+	for name, run := range map[string]func(*fixture){
+		"lists are in the order of the IDs that they show": checkOrderOfAliases,
+		"an alias that truncates its ID is found":          checkTruncatedAlias,
+		"the requests of a page do not grow with history":  checkRequestsOfAPage,
+	} {
+		t.Run(name, func(t *testing.T) { run(openFixture(t, server.NewConfig(t))) })
+	}
+}
+
+func openFixture(t *testing.T, config objectstore.Config) *fixture {
+	f := &fixture{t: t, directory: bucket.NewDirectory(), Proxy: s3test.StartProxy(t, &config), lastEnd: time.Now()}
+	matches, _ := storetest.Start(t, 1<<30)
+	f.Tier = testenv.Must(New(Config{
+		Flags: Flags{Config: config}, Store: matches, Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+		GetRank: func() int { return 0 }, ListArchives: func() []membership.Report { return nil }, MayLackRecords: func() bool { return false },
+	}))(t)
+	testenv.RequireNoError(t, matches.AddDirectory(t.Context(), f.directory, true))
+	f.owned.Store(&[]string{f.directory})
+	return f
+}
+
+// newMatch returns an ended match that is newer than all earlier ones.
+func (f *fixture) newMatch(id string) (match store.Match) {
+	f.lastEnd = f.lastEnd.Add(time.Millisecond)
+	match.MatchRecord, _ = inventorytest.NewSettledMatch(id, f.lastEnd, 1, "a", "b", "c")
+	match.Incarnation, match.StartedAt, match.EndedAt = cluster.MatchKey(fmt.Sprint(id, "@", f.lastEnd.UnixMilli())), f.lastEnd, f.lastEnd
+	return match
+}
+
+// putReleased stores a match that only the object store knows.
+func (f *fixture) putReleased(id string) cluster.MatchKey {
+	match := f.newMatch(id)
+	match.Object = cluster.StoredObject{Directory: f.directory, Name: bucket.NewObjectName(), Size: 1}
+	testenv.RequireNoError(f.t, f.putRecord(f.t.Context(), &match))
+	return match.Key()
+}
+
+// listPage repeats a request that has timed out on a busy machine.
+func (f *fixture) listPage(query cluster.ListQuery) (ids []string, next string) {
+	f.t.Helper()
+	query.States = []protocol.MatchState{protocol.MatchEnded}
+	var page []store.Match
+	testenv.WaitUntil(f.t, time.Minute, func() (err error) {
+		if page, next, err = f.Store.FindMatchPage(f.t.Context(), query); err == nil {
+			page, next, err = f.CompletePage(f.t.Context(), query, page, next)
+		}
+		return err
+	})
+	for _, match := range page {
+		ids = append(ids, match.Match)
+	}
+	return ids, next
+}
+
+func (f *fixture) requireList(query cluster.ListQuery, expected []string) {
+	f.t.Helper()
+	var actual []string
+	for page, isFirst := query, true; isFirst || page.After != ""; isFirst = false {
+		ids, next := f.listPage(page)
+		if len(ids) > page.Limit || next != "" && next <= page.After {
+			f.t.Fatalf("the page of %+v has %q, and the next cursor %q", page, ids, next)
+		}
+		actual, page.After = append(actual, ids...), next
+	}
+	if !slices.Equal(actual, expected) {
+		f.t.Fatalf("the list of %+v has\n%q, expected\n%q", query, actual, expected)
+	}
+}
+
+func checkOrderOfAliases(f *fixture) {
+	stem := strings.Repeat("x", cluster.AliasStemLength)
+	var shown []string // in the order of their ends
+	// Each of these is lost to a later match, in the object store or in etcd.
+	for _, id := range []string{"a", "a", "a-1", "b", stem, stem + "-long", stem + "long"} {
+		shown = append(shown, f.putReleased(id).FormatAlias())
+	}
+	for _, id := range []string{"a", "a-1", "a-2", "a.", "a.8", "a.g", "a0", "c", stem, stem + "-long", stem + ".8"} {
+		shown = append(shown, f.putReleased(id).Name())
+	}
+	for _, id := range []string{"a-3", "b", stem + "long"} {
+		shown = append(shown, testenv.Must(f.Store.PutMatch(f.t.Context(), f.newMatch(id)))(f.t).Match)
+	}
+	recalled := f.putReleased("b") // its alias is in both tiers
+	shown = append(shown, testenv.Must(f.RecallMatch(f.t.Context(), recalled))(f.t).Match)
+
+	byID, byEnd := slices.Sorted(slices.Values(shown)), slices.Clone(shown)
+	slices.Reverse(byEnd)
+	for _, limit := range []int{1, 3, 100} {
+		f.requireList(cluster.ListQuery{Limit: limit}, byID)
+		f.requireList(cluster.ListQuery{Limit: limit, IsByEnd: true}, byEnd)
+	}
+	for index, id := range byID {
+		f.requireList(cluster.ListQuery{Limit: 100, After: id}, byID[index+1:])
+	}
+	for _, prefix := range []string{"a", "a-", "a.", shown[0][:4], shown[0], shown[2], "b.", stem + ".", stem + "l", shown[5], shown[6][:120]} {
+		expected := slices.DeleteFunc(slices.Clone(byID), func(id string) bool { return !strings.HasPrefix(id, prefix) })
+		f.requireList(cluster.ListQuery{Limit: 2, Prefix: prefix}, expected)
+	}
+}
+
+func checkTruncatedAlias(f *fixture) {
+	id := strings.Repeat("x", 128)
+	key := f.putReleased(id)
+	f.putReleased(id)
+	match, doubt, err := f.LookUpID(f.t.Context(), key.FormatAlias(), false)
+	if match.Key() != key || doubt != nil || err != nil {
+		f.t.Fatalf("the alias leads to %q, with the doubt %v and the error %v; expected %q", match.Key(), doubt, err, key)
+	}
+	testenv.RequireNoError(f.t, f.bucket.DeleteMatch(f.t.Context(), key, match.EndedAt))
+	if ids, err := f.bucket.FindTruncatedIDs(f.t.Context(), key.FormatAlias()); len(ids) > 0 || err != nil {
+		f.t.Errorf("the index has %q after the deletion, with the error %v", ids, err)
+	}
+}
+
+func checkRequestsOfAPage(f *fixture) {
+	var listCount atomic.Int64
+	f.SetFault(func(w http.ResponseWriter, request *http.Request, server http.Handler) {
+		if request.URL.Query().Has("list-type") {
+			listCount.Add(1)
+		}
+		server.ServeHTTP(w, request)
+	})
+	for index := range 40 {
+		f.putReleased(fmt.Sprintf("cup-final-%02d", index))
+	}
+	testenv.RequireNoError(f.t, f.bucket.RefreshDirectories(f.t.Context()))
+	listCount.Store(0)
+	// Two indexes, two matches, and the cursor's own ID, which may have aliases.
+	ids, _ := f.listPage(cluster.ListQuery{Limit: 2, After: "cup-final-19"})
+	if count := listCount.Load(); !slices.Equal(ids, []string{"cup-final-20", "cup-final-21"}) || count != 5 {
+		f.t.Errorf("the page has %q after %d lists of the object store, expected 5", ids, count)
+	}
+}
