@@ -38,8 +38,12 @@ type bucketCluster struct {
 
 // startBucketCluster gives the nodes of each role their further arguments.
 func startBucketCluster(t *testing.T, config objectstore.Config, arguments map[cluster.Role][]string) *bucketCluster {
+	return startSizedBucketCluster(t, config, 3, arguments)
+}
+
+func startSizedBucketCluster(t *testing.T, config objectstore.Config, archiveCount int, arguments map[cluster.Role][]string) *bucketCluster {
 	c := &bucketCluster{t: t, objects: testenv.Must(objectstore.NewClient(config))(t), Proxy: s3test.StartProxy(t, &config)}
-	c.Cluster = testcluster.Start(t, localcluster.Spec{Archives: 3, TLS: true, ConfigureNode: func(node *localcluster.NodeSpec) {
+	c.Cluster = testcluster.Start(t, localcluster.Spec{Archives: archiveCount, TLS: true, ConfigureNode: func(node *localcluster.NodeSpec) {
 		switch node.Role {
 		case cluster.RoleCoordinator:
 			node.Arguments = append(config.FormatArguments(), "--object-store-after=1ms")

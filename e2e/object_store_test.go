@@ -42,6 +42,7 @@ func TestObjectStore(t *testing.T) {
 	runCheck("a crash at every step and a rollback of etcd undo nothing", killed, checkCrashAtEveryStepAndRollback)
 	runCheck("the loss of etcd at every step undoes nothing", shared, checkLossOfEtcdAtEveryStep)
 	runCheck("a replay is the same after its move", shared, checkReplayIsTheSameAfterItsMove)
+	runCheck("a replay needs neither a coordinator nor its former nodes", shared, checkReplayWithoutFormerNodes)
 	runCheck("an outage disturbs no live match and loses nothing", shared, checkOutageOfTheObjectStore)
 	runCheck("clusters share a bucket until one adopts the other", shared, checkClustersOnOneBucket)
 }
@@ -146,6 +147,58 @@ func checkReplayIsTheSameAfterItsMove(t *testing.T, server *s3test.Server) {
 		t.Errorf("the resources are\n%v\nexpected\n%v", actual, expected)
 	}
 	c.waitForObjects("final", "ends", "frames", "records")
+}
+
+func checkReplayWithoutFormerNodes(t *testing.T, server *s3test.Server) {
+	c := startSizedBucketCluster(t, server.NewConfig(t), 4, nil)
+	archives := c.ListNodes(cluster.RoleArchive)
+	formerNodes, otherNode := archives[:3], archives[3]
+	otherNode.Kill()
+	testenv.WaitUntil(t, testcluster.Timeout, func() error {
+		var status cluster.Status
+		err := c.Client.Call(t.Context(), http.MethodGet, "/v1/status", auth.AnyMatch, &status)
+		if slices.ContainsFunc(status.Nodes, func(node cluster.NodeStatus) bool { return node.ID == otherNode.ID && node.IsAvailable() }) {
+			return fmt.Errorf("%s can still get a match", otherNode.ID)
+		}
+		return err
+	})
+	c.publishMatches("moved", "deleted")
+	c.waitForRelease("moved", "deleted")
+	c.SetFault(refuseWrites)
+	c.publishMatches("local")
+	testenv.RequireNoError(t, c.Start(testcluster.NewContext(t)))
+	addresses := map[string]string{}
+	for _, match := range []string{"moved", "deleted", "local"} {
+		addresses[match] = c.getReplayTicket(match).URLs[0] + "replay"
+	}
+	c.SetFault(func(w http.ResponseWriter, request *http.Request, server http.Handler) {
+		if isOfMatch(request.URL.Path, "local") {
+			refuseWrites(w, request, server)
+		} else {
+			server.ServeHTTP(w, request)
+		}
+	})
+	c.waitForAnswer("", func() error { return c.Client.DeleteMatch(t.Context(), "deleted") })
+
+	killRoles(c.Cluster, cluster.RoleCoordinator) // the relays have not looked up any of the matches
+	for _, node := range formerNodes {
+		node.Kill()
+	}
+	replay := testenv.Must(io.ReadAll(c.openURL(addresses["moved"]).Body))(t)
+	for index := range storedFrameCount {
+		if !bytes.Contains(replay, newStoredPayload("moved", index, 1000)) {
+			t.Errorf("the replay of %d bytes lacks frame %d", len(replay), index)
+		}
+	}
+	httpClient := httpapi.NewClient(c.ClientTLS)
+	defer httpClient.CloseIdleConnections()
+	requestReplay := func(match string) error {
+		response := testenv.Must(httpClient.Get(addresses[match]))(t)
+		defer response.Body.Close()
+		return httpapi.ReadError(response)
+	}
+	c.waitForAnswer(protocol.CodeUnknownMatch, func() error { return requestReplay("deleted") })
+	testenv.RequireCode(t, requestReplay("local"), protocol.CodeUnavailable)
 }
 
 func (c *bucketCluster) requestGrant(match string) error {

@@ -134,7 +134,7 @@ which `6194cdb` had already raised. The initialization segments, and the MP4 fil
 | 9313 | The end of the cluster's own match was `forbidden`, as that of another cluster | After a loss of etcd, the coordinators created a second directory in the object store, and 11 matches moved there. The archive nodes named only the first, so the next loss made them foreign. Uploads now go only to a directory that the nodes name |
 | 9323 | An ended match was published again, and the first got an alias | etcd had been lost, and the object store was cut from the coordinators. [The manual](../docs/object-storage.md#several-clusters) allows that. The load did not replay the alias |
 | 9323 | A list by ID had that alias before its original ID | [Fixed](object-store.md#the-position-of-an-alias) |
-| 9302 | The index of a moved match was `unavailable` | **Open.** Its URL named three former nodes, of which two were down and one removed, and the coordinator's answer took over 500 ms. The relay then does not try the object store |
+| 9302 | The index of a moved match was `unavailable` | Its URL named three former nodes, of which two were down and one removed, and the coordinator's answer took over 500 ms. The relay [now tries the object store](object-store.md#a-replay-without-its-former-nodes) |
 
 Two experiments on packet loss (seeds 9114 and 9115) violated rules with a time limit while three clusters shared nine cores with two test suites. They were not traced further.
 The load now records the idle time of its cores and any stall of the host, and keeps a failed run's history on disk.

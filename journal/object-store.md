@@ -35,6 +35,15 @@ The index by ID has only original IDs, and a list first showed an alias at that 
 That needs the alias to extend the ID, and an alias keeps only 115 characters. Such an alias could be listed, but every request for it was `unknown_match`. A scan of the IDs with the same 115 characters
 would grow with history, so only longer IDs get an entry in `aliases/`, which costs a page one list. An upload from before that index has no entry until its next `keep`.
 
+## A replay without its former nodes
+
+A signed URL does not change with the move, so it names only the former nodes. A relay learned of the move from a coordinator or from one of their tombstones, and without both the replay was `unavailable`.
+It now asks the other archive nodes for the object. That infers nothing from silence: the bucket has a record only after the final decision, and a deletion is confirmed only after its tombstone is there.
+An unconfirmed deletion may not show yet, as when a former node answers. If the bucket lacks the record or fails, the answer stays `unavailable`.
+
+Asking the bucket after every failed quorum was rejected, because an outage of two nodes would add requests for all their live matches, and wait for a bucket that hangs.
+The search runs only without a coordinator's answer, omits the nodes that have just failed, and takes at most 3 s.
+
 ## Wrong guesses
 
 - The first design wrote the record into the bucket before etcd knew the object. Two coordinators could then write one version with two objects, and the winner would remove the loser's

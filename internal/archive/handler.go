@@ -93,7 +93,7 @@ func (s *server) listReplicas(
 		replicas[index].IsOmitted = query.OmitLarge && s.store.EstimateSummarySize(query.Match) > largeSummarySize
 		if err == nil && !replicas[index].IsOmitted {
 			replicas[index], err = s.store.GetReplica(query.Match)
-			replicas[index].HasObjectStore = replicas[index].Summary.Deleted && s.objects != nil
+			replicas[index].HasObjectStore = s.objects != nil
 		}
 	}
 	return replicas, err

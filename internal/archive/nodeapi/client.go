@@ -43,6 +43,8 @@ type Client struct {
 	failureTimes *sync.Map
 	// readsObjects adds ObjectParameter to each request.
 	readsObjects bool
+	// doubtsRecords is set by WithUnconfirmedRecords.
+	doubtsRecords bool
 }
 
 // NewClient returns a client that finds addresses with getView. tlsConfig may be nil.

@@ -138,7 +138,7 @@ type Replica struct {
 	LastFrames []record.CaptureBound `json:"last_frames,omitempty"`
 	// Released is the last frame of a delayed match that this process knows to be older than the delay, or zero.
 	Released Position `json:"released,omitzero"`
-	// HasObjectStore is set with Summary.Deleted, which may then mean only that the node has released its copy.
+	// With HasObjectStore, Summary.Deleted may mean only that the node has released its copy.
 	HasObjectStore bool `json:"object_store,omitempty"`
 	// IsUncompared marks a result of Recording.ListFallbacks.
 	IsUncompared bool `json:"-"`

@@ -22,28 +22,35 @@ type matchTracker struct {
 	mutex sync.Mutex
 	match *cluster.MatchRecord
 	// err is the coordinators' final answer that they no longer have the incarnation.
-	err        error
+	err error
+	// isAnswered is true once the latest lookup has returned a coordinator's record of the recording.
+	isAnswered bool
 	isLookedUp bool
 	lookedUpAt time.Duration
 	// awaited is nil unless a lookup is in progress. It is closed at its end, or after lookupWaitTimeout.
 	awaited <-chan struct{}
 }
 
-// getRecord starts a lookup if the last one is older than maxAge. isCurrent is false if it did not.
-func (t *matchTracker) getRecord(
-	ctx context.Context, maxAge time.Duration,
-) (match *cluster.MatchRecord, isCurrent bool, err error) {
+// trackedRecord is the latest record that a matchTracker has.
+type trackedRecord struct {
+	*cluster.MatchRecord
+	// isCurrent is true if the call has waited for a lookup, and isAnswered if the latest lookup has returned the record.
+	isCurrent, isAnswered bool
+}
+
+// getRecord starts a lookup if the last one is older than maxAge.
+func (t *matchTracker) getRecord(ctx context.Context, maxAge time.Duration) (trackedRecord, error) {
 	awaited := t.startLookup(maxAge)
 	if awaited != nil {
 		select {
 		case <-ctx.Done():
-			return nil, true, ctx.Err()
+			return trackedRecord{}, ctx.Err()
 		case <-awaited:
 		}
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.match, awaited != nil, t.err
+	return trackedRecord{MatchRecord: t.match, isCurrent: awaited != nil, isAnswered: t.isAnswered}, t.err
 }
 
 // startLookup returns nil if the record is recent enough.
@@ -55,7 +62,7 @@ func (t *matchTracker) startLookup(maxAge time.Duration) <-chan struct{} {
 	}
 	if t.awaited == nil {
 		wait, endWait := context.WithTimeout(context.Background(), lookupWaitTimeout)
-		t.awaited = wait.Done()
+		t.awaited, t.isAnswered = wait.Done(), false
 		go func() {
 			defer endWait()
 			t.finishLookup(t.lookupMatch())
@@ -84,7 +91,7 @@ func (t *matchTracker) applyLookup(found cluster.MatchRecord, err error) error {
 	case found.Key() != t.key:
 		t.err = protocol.Errorf(protocol.CodeUnknownMatch, "the ID %s now belongs to another match", found.Match)
 	default:
-		t.match, t.err = &found, found.CheckRecorded()
+		t.match, t.err, t.isAnswered = &found, found.CheckRecorded(), true
 	}
 	return t.err
 }

@@ -20,7 +20,7 @@ func TestPausedCoordinatorsDelayOnlyTheStartOfALookup(t *testing.T) {
 		}}
 		start := time.Now()
 		for range 10 {
-			if found, _, err := tracker.getRecord(t.Context(), 0); err != nil || found.State != protocol.MatchLive {
+			if found, err := tracker.getRecord(t.Context(), 0); err != nil || found.isAnswered || found.State != protocol.MatchLive {
 				t.Fatalf("without an answer, the record is %+v: %v", found, err)
 			}
 		}
@@ -30,7 +30,7 @@ func TestPausedCoordinatorsDelayOnlyTheStartOfALookup(t *testing.T) {
 		match.State = protocol.MatchDeleted
 		answers <- match
 		synctest.Wait()
-		_, _, err := tracker.getRecord(t.Context(), time.Hour)
+		_, err := tracker.getRecord(t.Context(), time.Hour)
 		testenv.RequireErrorContains(t, err, "was deleted")
 		answers <- match
 	})

@@ -61,12 +61,12 @@ func (s *Service) createPlan(
 ) (*plan, error) {
 	isStalled, members := match.Stalled, s.View().Nodes
 	isMember := func(node string) bool { return members[node].ID != "" }
-	if holders := match.ListHolders(); len(holders) > 0 && !match.IsStored() && !slices.ContainsFunc(holders, isMember) {
-		return nil, errUnknownNodes
-	}
 	found, nodes, err := nodes.OpenRecording(ctx, match)
 	if err != nil {
 		return nil, err
+	} else if holders := match.ListHolders(); len(holders) > 0 && !slices.ContainsFunc(holders, isMember) &&
+		!found.IsDeleted && !found.Match.IsStored() {
+		return nil, errUnknownNodes
 	}
 	match = &found.Match
 	p := &plan{

@@ -189,12 +189,16 @@ func (r *recording) mayAwaitDecision(successor cluster.LedgerID) bool {
 
 // createPlan repeats with the current record if an older one gives no quorum: the match may have moved.
 func (r *recording) createPlan(ctx context.Context, requested interval, maxAge time.Duration) (*plan, error) {
-	match, isCurrent, err := r.tracker.getRecord(ctx, maxAge)
+	match, err := r.tracker.getRecord(ctx, maxAge)
 	if err != nil {
 		return nil, err
 	}
-	planned, err := r.service.createPlan(ctx, r.nodes, match, requested, r.isUndelayed)
-	if !isCurrent && (err != nil || planned.quorumError != nil) {
+	nodes := r.nodes
+	if !match.isAnswered {
+		nodes = nodes.WithUnconfirmedRecords()
+	}
+	planned, err := r.service.createPlan(ctx, nodes, match.MatchRecord, requested, r.isUndelayed)
+	if !match.isCurrent && (err != nil || planned.quorumError != nil) {
 		return r.createPlan(ctx, requested, 0)
 	}
 	if err != nil || !planned.needsCurrentRecord {

@@ -82,7 +82,7 @@ func (e *exchange) findListedResource(name string) (view *snapshot, resource lis
 			}
 		}
 		if maxAge == minSnapshotAge { // another relay may have learned of an interruption first
-			_, _, _ = e.tracker.getRecord(e.request.Context(), maxAge) // the snapshot has its error
+			_, _ = e.tracker.getRecord(e.request.Context(), maxAge) // the snapshot has its error
 		}
 		view, err := e.getSnapshot(e.request.Context(), maxAge)
 		if err != nil {
