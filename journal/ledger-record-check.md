@@ -132,7 +132,7 @@ which `6194cdb` had already raised. The initialization segments, and the MP4 fil
 | 5692471 | A replay was `unavailable` 40 ms after the grant of a scheduled match | A coordinator that had paused for 110 ms still had the schedule in its cache, and the record reaches the archive nodes after 100 ms. So nothing named the first ledger. A replay's lookup now says that the match has started, and a coordinator that has cached a schedule then reads etcd. Doing so for all lookups would send those of waiting viewers' relays there too. `TestReplayLookupBypassesACachedSchedule` |
 | 5729522 | One viewer missed 8 frames during a decommission | Seven checks kept nine cores 90% busy, and ages rose to 1.3 s in five matches. With two clusters on those cores, the same seed and fault gave at most 0.1 s, twice |
 | 9313 | The end of the cluster's own match was `forbidden`, as that of another cluster | After a loss of etcd, the coordinators created a second directory in the object store, and 11 matches moved there. The archive nodes named only the first, so the next loss made them foreign. Uploads now go only to a directory that the nodes name |
-| 9323 | An ended match was published again, and the first got an alias | etcd had been lost, and the object store was cut from the coordinators. [The manual](../docs/object-storage.md#several-clusters) allows that. The load did not replay the alias |
+| 9323 | An ended match was published again, and the first got an alias | etcd had been lost, and the object store was cut from the coordinators. The coordinators [now read the IDs back](object-store.md#ids-after-a-loss-of-etcd) from it |
 | 9323 | A list by ID had that alias before its original ID | [Fixed](object-store.md#the-position-of-an-alias) |
 | 9302 | The index of a moved match was `unavailable` | Its URL named three former nodes, of which two were down and one removed, and the coordinator's answer took over 500 ms. The relay [now tries the object store](object-store.md#a-replay-without-its-former-nodes) |
 

@@ -44,6 +44,21 @@ An unconfirmed deletion may not show yet, as when a former node answers. If the 
 Asking the bucket after every failed quorum was rejected, because an outage of two nodes would add requests for all their live matches, and wait for a bucket that hangs.
 The search runs only without a coordinator's answer, omits the nodes that have just failed, and takes at most 3 s.
 
+## IDs after a loss of etcd
+
+A recorded history (seed 9323) published an ended match again. etcd had lost its hashes of the released IDs 39 s earlier, and the bucket, which had worked in between, was cut off. That counted as part of the
+fault model, but nothing ever restored the hashes. After one loss of etcd, every later outage, or one answer slower than 200 ms, could grant an earlier ID again.
+
+| Option | Result |
+|---|---|
+| Refuse starts while the bucket fails, once etcd has lost data | An outage of the bucket would stop live matches |
+| Ask the archive nodes for their tombstones | A start would wait for all nodes, and they can be replaced |
+| Read the whole index whenever a coordinator starts | 10,000 lists for ten million matches, at each restart |
+| Read `ends/` back to the time of the last pass, which etcd stores (chosen) | A total loss reads everything once, and a rollback needs no detection. An ordinary pass reads 20 minutes of ends |
+
+A full pass writes the shards once for each million IDs, because a write for each page would rewrite every shard 150 times. These sizes are computed, not measured.
+A hash can outlast a match that is deleted during a pass, which only refuses a start under its ID during an outage.
+
 ## Wrong guesses
 
 - The first design wrote the record into the bucket before etcd knew the object. Two coordinators could then write one version with two objects, and the winner would remove the loser's

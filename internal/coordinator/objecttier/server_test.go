@@ -1,11 +1,14 @@
 package objecttier
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -41,6 +44,8 @@ func TestTierOnARealServer(t *testing.T) {
 		"lists are in the order of the IDs that they show": checkOrderOfAliases,
 		"an alias that truncates its ID is found":          checkTruncatedAlias,
 		"the requests of a page do not grow with history":  checkRequestsOfAPage,
+		"IDs that etcd has lost stay taken in an outage":   checkImportOfIDs,
+		"an import of IDs reads only the recent ends":      checkRecentImport,
 	} {
 		t.Run(name, func(t *testing.T) { run(openFixture(t, server.NewConfig(t))) })
 	}
@@ -168,5 +173,47 @@ func checkRequestsOfAPage(f *fixture) {
 	ids, _ := f.listPage(cluster.ListQuery{Limit: 2, After: "cup-final-19"})
 	if count := listCount.Load(); !slices.Equal(ids, []string{"cup-final-20", "cup-final-21"}) || count != 5 {
 		f.t.Errorf("the page has %q after %d lists of the object store, expected 5", ids, count)
+	}
+}
+
+func (f *fixture) hasID(id string) bool {
+	return testenv.Must(f.Store.ReadReleaseGuard(f.t.Context(), id))(f.t).HasID
+}
+
+func checkImportOfIDs(f *fixture) {
+	f.lastEnd = f.lastEnd.Add(-1000 * time.Hour)
+	f.putReleased("final")
+	ctx, cancel := context.WithCancel(f.t.Context())
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer cancel()
+	tasks.Go(func() { f.Run(ctx) })
+	testenv.WaitUntil(f.t, time.Minute, func() error {
+		if !f.hasID("final") {
+			return errors.New("etcd lacks the ID final")
+		}
+		return nil
+	})
+	f.SetFault(func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		s3test.WriteError(w, http.StatusForbidden, "AccessDenied")
+	})
+	_, _, err := f.LookUpID(ctx, "final", true)
+	testenv.RequireCode(f.t, err, protocol.CodeUnavailable)
+	if _, doubt, err := f.LookUpID(ctx, "other", true); doubt == nil || err != nil {
+		f.t.Errorf("a new ID has the doubt %v and the error %v; expected only a doubt", doubt, err)
+	}
+}
+
+func checkRecentImport(f *fixture) {
+	importIDs := func() {
+		progress := idImport{directory: f.directory}
+		testenv.WaitUntil(f.t, time.Minute, func() error { return f.continueImport(f.t.Context(), &progress, f.Store.LoadCount()) })
+	}
+	importIDs()
+	f.putReleased("later") // as after a rollback of etcd to the first import
+	f.lastEnd = f.lastEnd.Add(-2 * importOverlap)
+	f.putReleased("earlier")
+	if importIDs(); !f.hasID("later") || f.hasID("earlier") {
+		f.t.Errorf("etcd has the later ID: %t, and the earlier: %t; expected only the later", f.hasID("later"), f.hasID("earlier"))
 	}
 }

@@ -116,6 +116,7 @@ func (t *Tier) Run(ctx context.Context) {
 	tasks.Go(func() { t.moves.runPasses(ctx, t.Store.HasQuorum, t.moveMatches) })
 	tasks.Go(func() { t.purges.runPasses(ctx, t.isAvailable, t.newPurgePass()) })
 	tasks.Go(func() { t.expiries.runPasses(ctx, t.isWorker, t.expireMatches) })
+	tasks.Go(func() { t.runIDImports(ctx) })
 	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil; delay = pollInterval {
 		if err := t.updateDirectories(ctx); err != nil && ctx.Err() == nil {
 			t.Logger.Debug("cannot settle the cluster's directory in the object store yet", "error", err)

@@ -17,6 +17,7 @@ import (
 const (
 	releasedPrefix  = "objects/ids/"
 	directoryPrefix = "objects/directories/"
+	importPrefix    = "objects/imports/"
 	idHashSize      = 4
 )
 
@@ -29,14 +30,28 @@ type ReleaseGuard struct {
 	key         string
 	hash        []byte
 	otherHashes []byte
-	// HasID is true if this cluster has released a match with the ID. It can be false after etcd has lost data.
+	// HasID is true if this cluster has released a match with the ID. After etcd has lost data, it can be false until AddReleasedIDs.
 	HasID bool
+}
+
+// IDHash identifies the ID under which a match was created. Its first two bytes name its shard, which stores the last four.
+type IDHash uint64
+
+// HashID returns the hash of an original ID.
+func HashID(id string) IDHash { return IDHash(xxhash.Sum64String(id)) }
+
+func (h IDHash) getShard() uint16 { return uint16(h >> 48) }
+
+func (h IDHash) encodeEntry() []byte { return binary.BigEndian.AppendUint32(nil, uint32(h)) }
+
+func (s *Store) formatShardKey(shard uint16) string {
+	return fmt.Sprintf("%s%s%04x", s.config.Prefix, releasedPrefix, shard)
 }
 
 // ReadReleaseGuard takes the ID under which a match was created.
 func (s *Store) ReadReleaseGuard(ctx context.Context, id string) (ReleaseGuard, error) {
-	hash := binary.BigEndian.AppendUint64(nil, xxhash.Sum64String(id))
-	guard := ReleaseGuard{key: fmt.Sprintf("%s%s%x", s.config.Prefix, releasedPrefix, hash[:2]), hash: hash[len(hash)-idHashSize:]}
+	hash := HashID(id)
+	guard := ReleaseGuard{key: s.formatShardKey(hash.getShard()), hash: hash.encodeEntry()}
 	response, err := s.executeOperation(ctx, clientv3.OpGet(guard.key))
 	if err != nil || len(response.Get().Kvs) == 0 {
 		return guard, err
