@@ -142,3 +142,24 @@ The load now records the idle time of its cores and any stall of the host, and k
 ## After all fixes
 
 On `a51fab15`, with all 32 cores and no other load, seeds 5757281 to 5757286 and the old data passed all seven checks. They had no object store.
+
+## With an object store, after its fixes
+
+The seven seeds with an object store ran once each with the [fixes of aliases, replays and lost IDs](object-store.md#the-position-of-an-alias), at least three cores for each history, and the same checker.
+The author of those fixes ran and traced them, so this check is not independent. The host did not stall.
+
+| Seeds | Result |
+|---|---|
+| 9301 to 9303, 9311, 9312 | No violation, in 134 faults and 229,840 saved frames |
+| 9313 | Two rules are violated, in one match each |
+| 9323 | Nine rules are violated, all in one match |
+
+All three findings involve a deleted match and a loss of etcd, which forgets its ID. The rules were not changed, so these two histories count as failed.
+
+| Seed | What the checker reports | What the history shows |
+|---|---|---|
+| 9313 | A waiting viewer gets no end | A schedule was cancelled, etcd was lost, and the load scheduled the ID again. The viewer joined that second schedule. The rule recognizes a reused ID only by a grant |
+| 9313 | A deletion is undone | It was not. The last successful description came from an isolated coordinator and was marked `stale`, and all later ones were `unknown_match`. The checker takes that stale one for the final state |
+| 9323 | Saved frames are missing or differ | The coordinators were killed during a deletion, whose tombstones had reached the nodes. A second encoder then used the ID. Only relays reported the deletion, and the checker counts only a coordinator's report, so it compares two matches |
+
+The earlier run of 9303 had also served a deleted match. That deletion was never confirmed, and etcd was lost before a node had stored it.
