@@ -160,3 +160,12 @@ The audit reads every match, live ones too, at up to 1,000 per second on each co
 so its cost grows until about that many exist. `record.Summary.Merge` alone takes 21%, within the audit and the reconciliation, because it encodes descriptors
 and manifests as JSON and parses them again. It was left as it is: a direct merge would be a second copy of the rules on which durability rests, for a
 fraction of a core. The whole peak was not profiled.
+
+## The tenth after the changes for stalling hosts
+
+One machine with 32 cores holds three of the tenth's 13 sites: 7,000 viewers, with all its matches, origins and archive nodes, and the faults of those sites.
+`88be0893` passed that once, with 2.8% of the machine's time withheld. The fast groups' p99 frame ages were 86 to 99 ms, against a limit of 100.
+
+That leaves a question which needs 25 machines. **Does the unchanged file pass with 30,000 viewers, when each origin serves 26 relays through a real network, and each host loses
+CPU time on its own?** Its last run failed in exactly that part. The machines are the file's: 13 edges of 8 cores, 3 origins, 4 archive nodes and 2 encoders of 4 cores, and 3 coordinators of 2.
+None is ranked or left out.
