@@ -45,6 +45,7 @@ Each cell is one run with kernel links, a policer of 100 Mbit/s, 20 early viewer
 |---|---|---|---|---|
 | Unchanged | 46 admitted, 15 shed, 6,047 frames missed | Not run | Not run | Not run |
 | Two windows of unqueued losses set a limit | 29 admitted, none missed | 24 admitted, none missed | 43 admitted, 12 shed, 5,996 missed | Fails: 52 viewers on a relay, where 55 are expected |
+| Chosen: a lasting limit only if they recur | 33 admitted, none missed | 28 admitted, none missed | Not run | Passes |
 
 The wrong guess was that 10 ms always separates the cases. One keyframe overflowed 30 short queues, which had drained before the next reading of any socket. Later keyframes
 showed their queue. So the first suspicion lasts only until the next keyframe, and only one that recurs sets a lasting limit.
@@ -52,3 +53,18 @@ showed their queue. So the first suspicion lasts only until the next keyframe, a
 **Smooth traffic remains.** With 20 matches, no packet was lost until the 41st viewer, on a link that carries 38. Until its bucket is empty, a policer
 and an unlimited link give the same history, so no rule can refuse those viewers. The expected failure now shows this case, and
 `TestKeyframesStopAdmissionBeforeAPolicerIsFull` the other.
+
+## A crowd on an unmeasured link
+
+The same links, but the 60 viewers join within 2 s. Cells are the frames missed in one run.
+
+| | Shaper, 20 matches | Policer, one match | Policer, 20 matches |
+|---|---|---|---|
+| As above | 764 | 6,095 | Not run |
+| With the first two changes below | 0 | 0 | 0 |
+
+- **A policer hit only half of the viewers,** probably those whose frames were written last. The majority rule waited 2.4 s for the next keyframe, and the relay had 80 viewers by then. A third with unqueued
+  losses now suffices, if those are at least eight viewers. The surplus was then disconnected within about a second of its admission.
+- **One measurement read 69 Mbit/s behind the shaper of 100,** on a busy machine, and shed 14 viewers. A link can idle during a stall of the relay without any probe showing it, so a stall now restarts
+  the measurement. A unit test reproduces that error, but the run does not prove that it was the cause.
+- **The shaper's crowd stayed at a utilization of 1.17,** where an error of 3% sheds a sixth. Viewers of the last 1.5 s are now refused from 1.1.

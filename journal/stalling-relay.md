@@ -22,6 +22,9 @@ An engine has a loop for each of the machine's cores, and gives sessions to the 
 **Wrong guess.** The cost of a viewer counted in full only from half of the cores. A node with 40% of a core never reached that, fell back toward the cost of an unknown machine,
 and moved more viewers for it: the model kept 471 where 640 was the target. That share now refers to the available cores.
 
+**A second one.** The model averaged the busy share of its cores. When a real quota fell from 1 to 0.3, that average made viewers look three times cheaper,
+and the utilization took 3 s to follow. The averages are now rescaled.
+
 ## Results
 
 One relay core has 1,000 mixed viewers on kernel links, and loses 70% of its time in stalls of up to 150 ms. Two other relays have room.

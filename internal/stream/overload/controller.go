@@ -31,6 +31,8 @@ const (
 	failoverLimit = (1 + headroom) / 2
 	// shedInterval lets the median of a queue's delay show the effect of one shedding before the next.
 	shedInterval = 600 * time.Millisecond
+	// probationTime after its admission, a new viewer can still be refused in time.
+	probationTime = 1500 * time.Millisecond
 	// recoveryTime is how long viewers' sockets still drain, and viewers look slow, after a lasting queue.
 	recoveryTime = 2 * protocol.MaxFrameAge
 )
@@ -165,6 +167,7 @@ func (c *Controller) Update(now time.Duration, sample Sample) {
 	if c.isCPULate() { // the bursts that follow overflow viewers' own queues, and the backlog is not the uplink's
 		c.uplink.lossPeriod, c.uplink.backlogBytes, c.uplink.suspicion.windowCount = nil, 0, 0
 	}
+	c.uplink.excludeStall(now, sample.Stall)
 	uplinkDelay := c.uplink.update(sample.Uplink, c.sumSubscribers())
 	if uplinkDelay >= lastingDelay {
 		c.relieveUplink()
@@ -195,20 +198,24 @@ func (c *Controller) ShedOverdue(r *Reservation) {
 }
 
 // relieveUplink follows a lasting queue. Beyond the headroom, it revokes the newest viewers until the rest fit.
+// Within it, it revokes only those of a crowd that arrived before the capacity was known, because a later error
+// of the estimate would shed them when that costs them frames.
 func (c *Controller) relieveUplink() {
 	getUtilization := func() float64 { return c.getUtilizations(c.sumSubscribers())[Uplink] }
-	mustShed := c.now >= c.nextShedTime && getUtilization() > headroom
+	mayShed := c.now >= c.nextShedTime && getUtilization() > failoverLimit
+	mustShed := mayShed && getUtilization() > headroom
 	if mustShed || c.isOverloaded() {
 		c.markOverloaded(Uplink)
 	}
-	if !mustShed {
-		return
+	if mustShed {
+		c.nextShedTime = c.now + shedInterval
 	}
-	c.nextShedTime = c.now + shedInterval
-	for element := c.viewers.members.Back(); element != nil && getUtilization() > 1; {
+	for element := c.viewers.members.Back(); mayShed && element != nil && getUtilization() > 1; {
 		newest := element.Value.(*Reservation)
-		element = element.Prev()
-		if newest.demand.byteRate > 0 {
+		if !mustShed && c.now >= newest.probationEnd {
+			return
+		}
+		if element = element.Prev(); newest.demand.byteRate > 0 {
 			c.revoke(newest)
 		}
 	}

@@ -106,6 +106,10 @@ func (c *Controller) UpdateCPU(now time.Duration, sample CPUSample) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	m, start := &c.cpu, now-sample.Elapsed
+	if sample.CoreCount > 0 { // the averages must keep their meaning in cores
+		scale := c.supply.coreCount / sample.CoreCount
+		m.busyShare, m.interruptShare = scale*m.busyShare, scale*m.interruptShare
+	}
 	c.supply.addSample(cmp.Or(sample.CoreCount, c.supply.coreCount), sample.LostShare)
 	defer c.updateMigration(now)
 	// A pause of the process appears as busy time in this interval or in the next.

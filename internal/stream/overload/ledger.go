@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"slices"
 	"sync/atomic"
+	"time"
 )
 
 // demand is what one reservation needs, or the sum of several.
@@ -41,6 +42,8 @@ type Reservation struct {
 	demand  demand
 	account *account
 	element *list.Element
+	// probationEnd is 0 unless the holder is a NewViewer.
+	probationEnd time.Duration
 }
 
 // IsRevoked reports whether the controller has taken the room back. The holder must then close its connection.

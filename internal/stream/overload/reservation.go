@@ -46,6 +46,9 @@ func (c *Controller) Admit(r *Reservation, class Class, byteRate int64) error {
 	if class == ChildRelay {
 		target, needed.viewerCount = &c.relays, 0
 	}
+	if r.probationEnd = 0; class == NewViewer {
+		r.probationEnd = c.now + probationTime
+	}
 	c.insert(r, target, needed)
 	c.reclaimRoom()
 	return nil

@@ -76,6 +76,15 @@ func TestNewestViewersMoveWhenTheCPUDiminishes(t *testing.T) {
 	}
 }
 
+func TestUtilizationFollowsANewQuotaAtOnce(t *testing.T) {
+	for _, coreCount := range []float64{0.8, 1.2} {
+		h := newHost(1400)
+		h.coreCount, h.canMove = coreCount, false
+		h.advance(CPUInterval)
+		requireBetween(t, "needed cores", h.GetStatus().Utilizations[CPU]*coreCount, 0.69, 0.71)
+	}
+}
+
 func TestViewersDoNotReturnBetweenStalls(t *testing.T) {
 	h := newHost(1400)
 	h.lostShare = 0.6

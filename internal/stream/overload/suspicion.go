@@ -28,12 +28,8 @@ type policerSuspicion struct {
 
 // addWindow takes one loss window. load is that of all subscribers.
 func (s *policerSuspicion) addWindow(start, end UplinkCounters, load demand) {
-	var verdictCount int64
-	for _, verdict := range []Verdict{Prompt, Delayed, Lossy, Policed} {
-		verdictCount += end.Verdicts[verdict] - start.Verdicts[verdict]
-	}
 	s.windowCount++
-	if load.viewerCount < minAffectedCount || 2*(end.UnqueuedLossCount-start.UnqueuedLossCount) <= verdictCount {
+	if load.viewerCount < minAffectedCount || end.getUnqueuedShareSince(start) <= 0.5 {
 		s.windowCount = 0
 	}
 	if s.windowCount < minSuspectWindowCount {

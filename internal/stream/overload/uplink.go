@@ -16,6 +16,8 @@ const (
 	// maxUnqueuedDelay is less than a viewer's own queue adds before it overflows. A busy host can exceed it,
 	// so it decides only whom the node admits.
 	maxUnqueuedDelay = 10 * time.Millisecond
+	// A policer spares the viewers whose frames are written first, so minUnqueuedShare with such losses counts as most.
+	minUnqueuedShare = 1.0 / 3
 	// minAffectedCount viewers or matches do not have the same trouble at the same time by chance.
 	minAffectedCount = 8
 	// Viewers' losses are compared in each lossWindow. A policer's rate is the mean of up to maxLossWindowCount.
@@ -126,6 +128,15 @@ func (c UplinkCounters) getMajoritySince(earlier UplinkCounters) (isDelayed, isL
 		counts[Lossy]+counts[Policed] > counts[Prompt]+counts[Delayed]
 }
 
+// getUnqueuedShareSince returns the share of the verdicts since earlier that had unqueued losses.
+func (c UplinkCounters) getUnqueuedShareSince(earlier UplinkCounters) float64 {
+	var verdictCount int64
+	for _, verdict := range []Verdict{Prompt, Delayed, Lossy, Policed} {
+		verdictCount += c.Verdicts[verdict] - earlier.Verdicts[verdict]
+	}
+	return utilization.GetRatio(c.UnqueuedLossCount-earlier.UnqueuedLossCount, verdictCount)
+}
+
 // Probe is a packet that entered the uplink at At, behind SentBytes, and waited there for Delay.
 type Probe struct {
 	UplinkCounters
@@ -151,6 +162,8 @@ type uplinkModel struct {
 
 	shaper    busyPeriod
 	lastProbe Probe
+	// resumedAt is the end of the node's latest stall, in which the link may have been idle without a probe.
+	resumedAt time.Duration
 
 	// lossPeriod holds the starts of the latest loss windows, while most viewers are lossy in each.
 	lossPeriod      []UplinkCounters
@@ -198,6 +211,13 @@ func (m *uplinkModel) isSuspect() bool {
 	return m.lastProbe.Delay >= UpdateInterval || len(m.lossPeriod) > 0
 }
 
+// excludeStall takes a stall that ended at now.
+func (m *uplinkModel) excludeStall(now, stall time.Duration) {
+	if stall > m.lastProbe.Delay/2 {
+		m.resumedAt = now
+	}
+}
+
 // update returns for how long the uplink has been busy. load is that of all subscribers.
 func (m *uplinkModel) update(counters UplinkCounters, load demand) time.Duration {
 	if counters.At-m.lastProbe.At > 2*utilization.ProbeTimeout {
@@ -215,6 +235,8 @@ func (m *uplinkModel) update(counters UplinkCounters, load demand) time.Duration
 // A keyframe that overflows all viewers' own short queues causes the same losses, but no such backlog.
 func (m *uplinkModel) measurePolicer(start, end UplinkCounters, load demand) {
 	isDelayed, isLossy := end.getMajoritySince(start)
+	share := end.getUnqueuedShareSince(start)
+	isLossy = isLossy || share >= minUnqueuedShare && share*float64(load.viewerCount) >= minAffectedCount
 	m.policedTime = 0
 	if isLossy {
 		m.episode.addLossyWindow(start, end)
@@ -254,6 +276,9 @@ func (m *uplinkModel) measureShaper(probe Probe, counters UplinkCounters) {
 	isConfirmed, _ := counters.getMajoritySince(period.base.UplinkCounters)
 	// A queue that is too brief to be measured still shows that a known limit has not vanished.
 	m.capacity.value, m.capacity.learnedAt = m.capacity.get(leftAt), leftAt
+	if period.base.At < m.resumedAt && probe.At >= m.resumedAt {
+		period.base, period.prior = probe, m.capacity
+	}
 	elapsed, byteCount := leftAt-period.base.At-period.base.Delay, probe.SentBytes-period.base.SentBytes
 	if elapsed >= queueDelay && isConfirmed && byteCount > 0 {
 		byteRate := float64(byteCount) / elapsed.Seconds()

@@ -263,3 +263,54 @@ func TestLossNextToAShortQueueIsNotUnqueued(t *testing.T) {
 		}
 	}
 }
+
+func TestLinkThatIdlesDuringAStallIsNotSlower(t *testing.T) {
+	const byteRate, delay, stall = 100 * DefaultByteRate, 100 * time.Millisecond, 500 * time.Millisecond
+	c := New(Limits{})
+	admitViewers(c, NewViewer, 80)
+	counters := UplinkCounters{SentBytes: byteRate * int64(delay) / 1e9}
+	for step := range 200 {
+		var sample Sample
+		if step%20 == 19 { // the queue drains, and the backlog then refills it
+			sample.Stall = stall
+			counters.At, counters.SentBytes = counters.At+stall, counters.SentBytes+byteRate*int64(delay)/1e9
+		}
+		counters.At, counters.SentBytes = counters.At+UpdateInterval, counters.SentBytes+byteRate*int64(UpdateInterval)/1e9
+		counters.Verdicts[Delayed]++
+		sample.Uplink = counters
+		c.Update(counters.At, sample)
+		c.AddProbe(Probe{UplinkCounters: counters, Delay: delay}, counters)
+	}
+	requireBetween(t, "estimate in viewers", c.GetStatus().UplinkRate/DefaultByteRate, 90, 105)
+	requireBetween(t, "viewers", c.GetStatus().ViewerCount, 80, 80)
+}
+
+func TestPolicerThatSparesHalfOfTheViewersIsMeasured(t *testing.T) {
+	for viewerCount, isMeasured := range map[int64]bool{60: true, 12: false} {
+		c := New(Limits{})
+		admitViewers(c, NewViewer, int(viewerCount))
+		var counters UplinkCounters
+		for range 3 {
+			counters.At, counters.SentBytes = counters.At+lossWindow, counters.SentBytes+viewerCount*DefaultByteRate/8
+			counters.Verdicts[Prompt] += 60
+			counters.Verdicts[Starting] += 60
+			counters.Verdicts[Policed] += 40
+			counters.UnqueuedLossCount += 40
+			c.Update(counters.At, Sample{Uplink: counters})
+		}
+		if status := c.GetStatus(); status.UplinkRate > 0 != isMeasured {
+			t.Errorf("with %d viewers, status = %+v", viewerCount, status)
+		}
+	}
+}
+
+func TestCrowdInTheHeadroomIsRefusedAtOnceButResumingViewersStay(t *testing.T) {
+	for class, expectedCount := range map[Class]int{NewViewer: 83, ResumingViewer: 97} {
+		n := newNetwork(100, 30)
+		n.advance(3900*time.Millisecond, 0)
+		n.viewers = append(n.viewers, admitViewers(n.Controller, class, 67)...)
+		n.advance(probationTime, 0)
+		requireBetween(t, "viewers", len(n.viewers), expectedCount-2, expectedCount+2)
+		requireBetween(t, "overloads", int(n.GetStatus().OverloadCount), 0, 0)
+	}
+}
