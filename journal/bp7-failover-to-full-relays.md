@@ -34,6 +34,7 @@ A standby whose relay is beyond a utilization of 1.1 now answers `starved`. A vi
 
 A relay at a utilization of 0.55 had handshakes waiting for 230 to 520 ms while a crowd arrived, and its tickets said that the service was full. Each such viewer waited about 4 s,
 and then needed one or two more handshakes. Tickets now say so from 800 ms, or from 300 ms at a utilization of 0.8. A viewer who can stay on the connection of its request is served regardless.
+In `main_job` with 5,000 viewers, one slow core then still gave 65 fast viewers a full ticket, because placement had sent them to less busy relays. Its backlog said nothing about those, so such a ticket is no longer full either.
 
 ## `wide_tree`
 

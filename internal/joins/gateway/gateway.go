@@ -149,9 +149,8 @@ func (g *Gateway) issueFromSnapshot(latest *receivedSnapshot, ticketRequest join
 		return protocol.Ticket{}, false
 	}
 	// Ticket requests are spread over all relays, so this one's backlog stands for theirs, before any report shows it.
-	// A viewer that stays on its connection has passed that backlog, and would only join it again.
-	isServedHere := ticket.Relays[0].Node == ticketRequest.PreferredRelay
-	ticket.Full = ticket.Full || !isServedHere && g.hasJoinBacklog()
+	// A viewer with a PreferredRelay either stays on its connection, or leaves because this relay is busier than the others.
+	ticket.Full = ticket.Full || ticketRequest.PreferredRelay == "" && g.hasJoinBacklog()
 	ticket.Stale = !latest.isNewerThan(maxSnapshotAge) || latest.MayLackRecords
 	g.ticketCount.Inc()
 	return ticket, true
