@@ -85,6 +85,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [Answering joins on relays](joins-on-relays.md)
 - [Placing viewers](placement.md)
 - [Keeping parents when relays come and go](stable-trees.md)
+- [Standbys and health when relays come and go](relays-come-and-go.md)
 
 ## Encoders and origins
 

@@ -38,6 +38,9 @@ const (
 	// Beyond distantRoundTrip, a failover without a standby loses frames.
 	distantRoundTrip    = 150 * time.Millisecond
 	distantStandbyDelay = 500 * time.Millisecond
+	// The first renewingDialCount dials of a standby can renew a ticket that is older than minRenewalAge.
+	renewingDialCount = 2
+	minRenewalAge     = time.Second
 )
 
 var errServiceFull = protocol.Errorf(protocol.CodeOverloaded, "every relay is full")
@@ -65,6 +68,10 @@ type dialer struct {
 	hadSecondCandidate bool
 	// expectsPeer is true from a PeerAvailable until a ticket lists several relays.
 	expectsPeer bool
+	// renewalAllowedAt is minRenewalAge after the latest ticket.
+	renewalAllowedAt time.Duration
+	// awaitsRenewal is true from renewCandidates until the next ticket or dial.
+	awaitsRenewal bool
 
 	isFull bool
 	// fullUntil delays dials after a full ticket. It is finite, because failover needs no coordinator.
@@ -93,6 +100,10 @@ func (s *Session) setCandidates(now time.Duration, ticket *protocol.Ticket) {
 	s.candidates, s.fullUntil, s.tickets.failureCount = candidates, 0, 0
 	s.hadSecondCandidate = s.hadSecondCandidate || len(candidates) > 1
 	s.expectsPeer = s.expectsPeer && len(candidates) <= 1
+	if s.awaitsRenewal {
+		s.redialStandby(now)
+	}
+	s.awaitsRenewal, s.renewalAllowedAt = false, now+minRenewalAge
 	if ticket.Full && s.current == nil {
 		s.isFull, s.lastError = true, errServiceFull
 	}
@@ -120,6 +131,33 @@ func (s *Session) recordFailure(now time.Duration, endpoint protocol.Endpoint) {
 	if c := s.findCandidate(endpoint); c != nil {
 		c.penalizedUntil = now + failurePenalty
 	}
+}
+
+// renewCandidates follows a sign that the ticket's other relays have stopped. Others may have started since.
+func (s *Session) renewCandidates(now time.Duration) {
+	isEarlyDial := s.fault == faultNone && s.standbyBackoff.count <= renewingDialCount
+	if isEarlyDial && !s.awaitsRenewal && now >= s.renewalAllowedAt {
+		s.tickets.isNeeded, s.awaitsRenewal = true, true
+	}
+}
+
+// recordFailedStandbyDial renews no ticket beside a busy relay, because the others then reset handshakes too.
+func (s *Session) recordFailedStandbyDial(now time.Duration) {
+	if !s.isRelayBusy {
+		s.renewCandidates(now)
+	}
+}
+
+// redialStandby skips the standby's delay if the renewed ticket has a relay that has never failed.
+// It closes a dial to a relay that the ticket omits, whose host may be gone.
+func (s *Session) redialStandby(now time.Duration) {
+	if s.fault != faultNone || !slices.ContainsFunc(s.candidates, func(c candidate) bool { return s.getPenalty(&c) == 0 }) {
+		return
+	}
+	if len(s.spares) > 0 && !s.spares[0].accepted && s.findCandidate(s.spares[0].endpoint) == nil {
+		s.closeConnection(s.spares[0])
+	}
+	s.standbyBackoff.dueAt = now
 }
 
 // recordAvailablePeer ends the backoffs that grew while there was no relay for a standby.
@@ -281,6 +319,9 @@ func (s *Session) dialBestCandidate(now time.Duration) {
 	hasTriedAll := isOnlyRelaySilent || retry.count > 0 && retry.count%len(s.candidates) == 0
 	s.tickets.isNeeded, s.standbyBackoff.dueAt = s.tickets.isNeeded || hasTriedAll, transport.Never
 	retry.count++
+	if s.awaitsRenewal = false; best.penalizedUntil > 0 {
+		s.renewCandidates(now)
+	}
 }
 
 func (s *Session) dial(now time.Duration, endpoint protocol.Endpoint) *connection {

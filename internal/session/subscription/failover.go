@@ -222,6 +222,9 @@ func (s *Session) failConnection(now time.Duration, c *connection, err error) {
 	s.lastError = fmt.Errorf("%s: %w", c.endpoint.Node, err)
 	s.recordFailure(now, c.endpoint)
 	s.delayDial(now)
+	if c.isStandby && !c.accepted {
+		s.recordFailedStandbyDial(now)
+	}
 }
 
 func (s *Session) closeConnection(c *connection) {

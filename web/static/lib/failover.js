@@ -170,6 +170,7 @@ export class Failover {
     this.lastError = `${connection.endpoint.node}: ${toTuvaloError(error).message}`;
     this.dialer.recordFailure(now, connection.endpoint);
     this.dialer.delayDial(now, this.#handler.isRefused(now));
+    if (connection.isStandby && !connection.accepted) this.dialer.recordFailedStandbyDial(now);
   }
 
   /** @param {RelayConnection} connection */

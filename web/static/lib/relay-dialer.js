@@ -48,6 +48,9 @@ const MAX_STANDBY_DELAY = 72 * SECOND;
  * evenly, so the other relays are probably busy too.
  */
 const OVERLOAD_FAILURE_COUNT = 4;
+/** This many of a standby's first dials can renew a ticket that is older than MIN_RENEWAL_AGE. */
+const RENEWING_DIAL_COUNT = 2;
+const MIN_RENEWAL_AGE = SECOND;
 
 export class RelayDialer {
   tickets = new TicketSchedule();
@@ -65,6 +68,10 @@ export class RelayDialer {
   #hadSecondCandidate = false;
   /** True from a PeerAvailable until a ticket lists several relays. */
   #expectsPeer = false;
+  /** MIN_RENEWAL_AGE after the latest ticket. */
+  #renewalAllowedAt = 0;
+  /** True from #renewCandidates until the next ticket or dial. */
+  #awaitsRenewal = false;
   /** Delays dials after a full ticket. It is finite, because failover needs no coordinator. */
   #fullUntil = 0;
 
@@ -73,13 +80,43 @@ export class RelayDialer {
     this.#connections = connections;
   }
 
-  /** @param {Endpoint[]} endpoints */
-  setCandidates(endpoints) {
+  /** Returns a spare to close, if any. @param {number} now @param {Endpoint[]} endpoints */
+  setCandidates(now, endpoints) {
     this.#candidates = endpoints.map((endpoint) => ({ endpoint, failedAt: this.#findCandidate(endpoint)?.failedAt ?? -Infinity }));
     this.#hadSecondCandidate ||= endpoints.length > 1;
     this.#expectsPeer &&= endpoints.length <= 1;
     this.#fullUntil = 0;
     this.tickets.recordSuccess();
+    const outdatedSpare = this.#awaitsRenewal ? this.#redialStandby(now) : undefined;
+    this.#awaitsRenewal = false;
+    this.#renewalAllowedAt = now + MIN_RENEWAL_AGE;
+    return outdatedSpare;
+  }
+
+  /** Follows a sign that the ticket's other relays have stopped. Others may have started since. @param {number} now */
+  #renewCandidates(now) {
+    const isEarlyDial = this.#connections.fault === 'none' && this.#standbyBackoff.count <= RENEWING_DIAL_COUNT;
+    if (!isEarlyDial || this.#awaitsRenewal || now < this.#renewalAllowedAt) return;
+    this.tickets.isNeeded = true;
+    this.#awaitsRenewal = true;
+  }
+
+  /** Renews no ticket beside a busy relay, because the others then reset handshakes too. @param {number} now */
+  recordFailedStandbyDial(now) {
+    if (!this.isRelayBusy) this.#renewCandidates(now);
+  }
+
+  /**
+   * Skips the standby's delay if the renewed ticket has a relay that has never failed.
+   * Returns a dial to a relay that the ticket omits, whose host may be gone.
+   * @param {number} now
+   */
+  #redialStandby(now) {
+    const { fault, spares: [spare] } = this.#connections;
+    const hasUntriedRelay = this.#candidates.some((candidate) => this.#getFailureTime(candidate) === -Infinity);
+    if (fault !== 'none' || !hasUntriedRelay) return undefined;
+    this.#standbyBackoff.dueAt = now;
+    return spare && !spare.accepted && !this.#findCandidate(spare.endpoint) ? spare : undefined;
   }
 
   clearCandidates() {
@@ -146,10 +183,12 @@ export class RelayDialer {
     this.tickets.isNeeded ||= isOnlyRelaySilent || retry.count > 0 && retry.count % this.#candidates.length === 0;
     this.#standbyBackoff.dueAt = Infinity;
     retry.count++;
-    return this.#candidates
+    const chosen = this.#candidates
       .filter(({ endpoint }) => now >= this.#getAvailableTime(endpoint))
-      .reduce((best, candidate) => (this.#getFailureTime(candidate) < this.#getFailureTime(best) ? candidate : best))
-      .endpoint;
+      .reduce((best, candidate) => (this.#getFailureTime(candidate) < this.#getFailureTime(best) ? candidate : best));
+    this.#awaitsRenewal = false;
+    if (chosen.failedAt > -Infinity) this.#renewCandidates(now);
+    return chosen.endpoint;
   }
 
   /** A ticket with one relay may be from a time when the others were down. @param {number} now */

@@ -109,7 +109,8 @@ export class Subscription {
     if (this.#identity.shouldFollowTicket(ticket)) this.#leaveMatch();
     this.#checkIdentity('incarnation', ticket.incarnation);
     this.#identity.recordTicket(now, ticket);
-    this.#failover.dialer.setCandidates(ticket.relays ?? []);
+    const outdatedSpare = this.#failover.dialer.setCandidates(now, ticket.relays ?? []);
+    if (outdatedSpare) this.#failover.closeConnection(outdatedSpare);
     if (ticket.full && !this.#failover.current) {
       this.isFull = true;
       this.#failover.lastError = 'every relay is full';
