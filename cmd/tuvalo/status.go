@@ -63,7 +63,7 @@ func writeStatusTable(output io.Writer, status *cluster.Status) error {
 			fmt.Fprint(table, cmp.Or(node.Site, "-"), "\t")
 		}
 		if !node.Live {
-			fmt.Fprintf(table, "%s\t%s\tdown\t-\t-\t-\t-\t%s\n", node.ID, node.Role, node.PublicURL)
+			fmt.Fprintf(table, "%s\t%s\t%s\t-\t-\t-\t-\t%s\n", node.ID, node.Role, cmp.Or(node.State, "down"), node.PublicURL)
 			continue
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%.0f%%\t%d\t%d\t%s\t%s\n", node.ID, node.Role, cmp.Or(node.State, "unknown"),

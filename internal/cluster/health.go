@@ -31,7 +31,8 @@ type MatchWarning struct {
 
 // Health is a coordinator's assessment of the cluster. Clients show it unchanged.
 type Health struct {
-	// Level is the worse of Watching and Saving, and at least HealthDegraded if there are Problems.
+	// Level is the worse of Watching and Saving, and at least HealthDegraded if there are Problems
+	// other than the restarts of nodes that are back.
 	Level    HealthLevel   `json:"level"`
 	Watching Verdict       `json:"watching"`
 	Saving   Verdict       `json:"saving"`

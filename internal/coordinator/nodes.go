@@ -71,7 +71,10 @@ func (s *server) refreshNodes() {
 		}
 	}
 	for id, node := range s.agent.View().Nodes {
-		if report := table.reports[id]; node.Live && !report.Live && cmp.Or(report.Role, node.Role) == node.Role {
+		report := table.reports[id]
+		// The other coordinators' views lag behind an exit by a heartbeat.
+		hasJustStopped := report.Role.IsStateless() && report.Draining && now-report.ReceivedAt < membership.LivenessTimeout
+		if node.Live && !report.Live && !hasJustStopped && cmp.Or(report.Role, node.Role) == node.Role {
 			report.Node, report.Ready = node, report.Ready || report.ReceivedAt == 0
 			table.reports[id] = report
 		}

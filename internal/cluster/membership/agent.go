@@ -216,7 +216,7 @@ func (a *Agent) runLink(ctx context.Context, index int) {
 	leaveContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 	defer cancel()
 	status := cluster.NodeStatus{Node: a.self}
-	status.Live = false
+	status.Live, status.Draining = false, a.draining.Load()
 	_ = a.sendHeartbeat(leaveContext, index, status) // on failure the node expires after LivenessTimeout
 }
 

@@ -29,11 +29,11 @@ type Input struct {
 
 // AssessCluster requires each node's State to be that of GetNodeState.
 func AssessCluster(input Input) cluster.Health {
-	health := cluster.Health{
-		Problems: listProblems(input.Nodes), Warnings: listWarnings(input.Nodes), Failover: assessFailover(input.Nodes),
-	}
+	staying := slices.DeleteFunc(slices.Clone(input.Nodes), isLeaving)
+	problems, isDegraded := listProblems(staying)
+	health := cluster.Health{Problems: problems, Warnings: listWarnings(input.Nodes), Failover: assessFailover(input.Nodes)}
 	if input.IsComplete && !input.IsIsolated {
-		nodes := summarizeNodes(input.Nodes)
+		nodes := summarizeNodes(staying)
 		health.Watching, health.Saving = assessWatching(input, nodes), assessSaving(input, nodes)
 	} else {
 		health.Watching = cluster.Verdict{Level: cluster.HealthUnknown, Summary: "This coordinator has not heard every node since it started."}
@@ -43,7 +43,7 @@ func AssessCluster(input Input) cluster.Health {
 		health.Saving = health.Watching
 	}
 	levels := []cluster.HealthLevel{health.Watching.Level, health.Saving.Level}
-	if len(health.Problems) > 0 {
+	if isDegraded {
 		levels = append(levels, cluster.HealthDegraded)
 	}
 	health.Level = slices.MaxFunc(levels, compareLevels)

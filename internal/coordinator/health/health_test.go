@@ -14,12 +14,21 @@ func TestAssessCluster(t *testing.T) {
 		applyFault func(*Input)
 		expected   string // overall, watching and saving
 	}{
-		"no fault":          {func(*Input) {}, "ok ok ok"},
-		"new coordinator":   {func(in *Input) { in.IsComplete = false }, "unknown unknown unknown"},
-		"isolated":          {func(in *Input) { in.IsIsolated = true }, "unknown unknown unknown"},
-		"frozen viewers":    {func(in *Input) { in.Quality = &protocol.Quality{NoVideoRatio: 0.6} }, "outage outage ok"},
-		"slow viewers":      {func(in *Input) { in.Quality = &protocol.Quality{FrozenRatio: 0.6} }, "ok ok ok"},
-		"restart":           {func(in *Input) { in.Nodes[origin].RestartCount = 1 }, "degraded ok ok"},
+		"no fault":        {func(*Input) {}, "ok ok ok"},
+		"new coordinator": {func(in *Input) { in.IsComplete = false }, "unknown unknown unknown"},
+		"isolated":        {func(in *Input) { in.IsIsolated = true }, "unknown unknown unknown"},
+		"frozen viewers":  {func(in *Input) { in.Quality = &protocol.Quality{NoVideoRatio: 0.6} }, "outage outage ok"},
+		"slow viewers":    {func(in *Input) { in.Quality = &protocol.Quality{FrozenRatio: 0.6} }, "ok ok ok"},
+		"restart":         {func(in *Input) { in.Nodes[origin].RestartCount = 1 }, "ok ok ok"},
+		"crash loop":      {func(in *Input) { in.Nodes[origin].RestartCount = 3 }, "degraded ok ok"},
+		"past crash loop": {func(in *Input) { in.Nodes[relay].RestartCount, in.Nodes[relay].RestartAgeSeconds = 3, 60 }, "ok ok ok"},
+		"draining relay":  {func(in *Input) { in.Nodes[relay].Draining = true }, "ok ok ok"},
+		"drained relay":   {func(in *Input) { in.Nodes[relay].Live, in.Nodes[relay].Draining = false, true }, "ok ok ok"},
+		"no relay stays":  {func(in *Input) { in.Nodes[relay].Draining, in.Nodes[relay+1].Draining = true, true }, "outage outage ok"},
+		"drained archive": {func(in *Input) { in.Nodes[archive].Live, in.Nodes[archive].Draining = false, true }, "degraded ok degraded"},
+		"crash in a drain": {func(in *Input) {
+			in.Nodes[relay].Live, in.Nodes[relay].Draining, in.Nodes[relay].Silent = false, true, true
+		}, "degraded degraded ok"},
 		"no quorum":         {func(in *Input) { in.HasQuorum = false }, "degraded degraded ok"},
 		"one relay down":    {func(in *Input) { in.Nodes[relay].Live = false }, "degraded degraded ok"},
 		"no relay has room": {func(in *Input) { in.Nodes[relay].Live, in.Nodes[relay+1].Load.Full = false, true }, "outage outage ok"},

@@ -17,6 +17,7 @@ import (
 // Values of cluster.Observation.State.
 const (
 	stateDown            = "down"
+	stateStopped         = "stopped"
 	stateStale           = "stale"
 	stateDiskError       = "disk_error"
 	stateDraining        = "draining"
@@ -27,9 +28,17 @@ const (
 	stateReady           = "ready"
 )
 
+// After crashLoopRestartCount restarts, a node must run for crashLoopTimeout before it counts as back.
+const (
+	crashLoopRestartCount = 3
+	crashLoopTimeout      = time.Minute
+)
+
 // GetNodeState returns the value for node.State.
 func GetNodeState(node *cluster.NodeStatus) string {
 	switch {
+	case !node.Live && node.Draining && !node.Silent && node.Role.IsStateless():
+		return stateStopped
 	case !node.Live:
 		return stateDown
 	case node.Stale:
@@ -48,6 +57,16 @@ func GetNodeState(node *cluster.NodeStatus) string {
 		return stateSlow
 	}
 	return stateReady
+}
+
+// isLeaving is true for a relay or an ingest node that an operator has stopped. It holds no data, so it is no problem.
+func isLeaving(node cluster.NodeStatus) bool {
+	return node.Role.IsStateless() && (node.State == stateDraining || node.State == stateStopped)
+}
+
+// isInCrashLoop is true for a node that has restarted several times, and recently.
+func isInCrashLoop(node cluster.NodeStatus) bool {
+	return node.RestartCount >= crashLoopRestartCount && time.Duration(node.RestartAgeSeconds)*time.Second < crashLoopTimeout
 }
 
 type roleCounts struct{ total, ready, full, stale int }
@@ -120,7 +139,8 @@ func listWarnings(nodes []cluster.NodeStatus) (warnings []cluster.MatchWarning) 
 }
 
 // listProblems groups the nodes by problem, the most urgent first. relay-2 precedes relay-19.
-func listProblems(nodes []cluster.NodeStatus) (problems []cluster.NodeProblem) {
+// isDegraded is false if they are only restarts of nodes that are back.
+func listProblems(nodes []cluster.NodeStatus) (problems []cluster.NodeProblem, isDegraded bool) {
 	collator := collate.New(language.Und, collate.Numeric)
 	nodes = slices.SortedStableFunc(slices.Values(nodes), func(a, b cluster.NodeStatus) int {
 		return collator.CompareString(a.ID, b.ID)
@@ -161,6 +181,7 @@ func listProblems(nodes []cluster.NodeStatus) (problems []cluster.NodeProblem) {
 			addNode(fmt.Sprintf(format, node.GetSlowLag().Seconds()), node.ID)
 		}
 	}
+	isDegraded = len(problems) > 0 || slices.ContainsFunc(nodes, isInCrashLoop)
 	restarted := slices.DeleteFunc(slices.Clone(nodes), func(node cluster.NodeStatus) bool { return node.RestartCount == 0 })
 	slices.SortStableFunc(restarted, func(a, b cluster.NodeStatus) int { return b.RestartCount - a.RestartCount })
 	for _, node := range restarted {
@@ -171,5 +192,5 @@ func listProblems(nodes []cluster.NodeStatus) (problems []cluster.NodeProblem) {
 			addNode(fmt.Sprintf("Restarted %d times in %.0f minutes, last %v ago", node.RestartCount, membership.RestartWindow.Minutes(), age), node.ID)
 		}
 	}
-	return problems
+	return problems, isDegraded
 }

@@ -19,10 +19,11 @@ func TestNodesThatCannotUseTheObjectStoreAreProblems(t *testing.T) {
 		newNode("c1", cluster.RoleCoordinator, &cluster.ObjectStoreHealth{URL: "s3://one", Error: "AccessDenied 2"}),
 	}
 	const expected = "[{Object store error: AccessDenied 1 [a3 c1]} {Lacking the --object-store s3://one of a2 [a1 a4]}]"
-	if actual := fmt.Sprint(listProblems(nodes)); actual != expected || CountObjectStoreProblems(nodes) != 4 {
+	problems, isDegraded := listProblems(nodes)
+	if actual := fmt.Sprint(problems); !isDegraded || actual != expected || CountObjectStoreProblems(nodes) != 4 {
 		t.Errorf("problems = %s, expected %s", actual, expected)
 	}
-	if problems := listProblems(nodes[:2]); len(problems) > 0 {
+	if problems, _ := listProblems(nodes[:2]); len(problems) > 0 {
 		t.Errorf("a cluster without an object store has the problems %v", problems)
 	}
 }

@@ -31,7 +31,7 @@ const DROP_LABELS = {
   layer_limit: 'Viewer chose the base layer',
 };
 /** By node state. Any other state is a warning. @type {Record<string, string>} */
-const SEVERITIES = { ready: 'healthy', down: 'danger', disk_error: 'danger' };
+const SEVERITIES = { ready: 'healthy', stopped: 'muted', down: 'danger', disk_error: 'danger' };
 
 const search = getElement('search', HTMLInputElement);
 /** @type {MatchTree[]} */
@@ -148,7 +148,7 @@ function showStatus({ health, nodes, quality, match_quality: qualityByMatch = {}
     'Viewers': audience ? formatNumber(audience.viewer_count) : '',
     'Relay egress': formatEgress(liveRelays),
     'Without a standby': audience ? formatNumber(audience.unprotected_viewer_count) : '',
-    'Nodes ready': `${nodes.filter(({ state }) => state === 'ready').length} of ${nodes.length}`,
+    'Nodes ready': `${nodes.filter(({ state }) => state === 'ready').length} of ${nodes.filter(({ state }) => state !== 'stopped').length}`,
     'Archive size': hasReport('archive') ? formatBytes(sumNodes(nodes, ({ load }) => load.archive?.stored_bytes)) : '',
     'Under-replicated': replication ? formatNumber(replication.under_replicated_matches) : '',
   });
