@@ -169,3 +169,17 @@ One machine with 32 cores holds three of the tenth's 13 sites: 7,000 viewers, wi
 That leaves a question which needs 25 machines. **Does the unchanged file pass with 30,000 viewers, when each origin serves 26 relays through a real network, and each host loses
 CPU time on its own?** Its last run failed in exactly that part. The machines are the file's: 13 edges of 8 cores, 3 origins, 4 archive nodes and 2 encoders of 4 cores, and 3 coordinators of 2.
 None is ranked or left out.
+
+**The run of `06400ba4` was invalid, and two fast viewers lost frames.** It took 11 core-hours.
+
+| Figure | Value |
+|---|---|
+| `fast_frame_loss`; the other nine counters; refused viewers | 118; 0; 0 |
+| Expectations that hold | 23 of 23 |
+| p99 frame age: headline, ranked, ending, starting | 50, 52, 29, 47 ms |
+| Worst freeze of a fast viewer; worst p99 first frame | 889 ms; 778 ms |
+| Frames saved and replayed; worst p99 save latency outside faults | All 866,731; 43 ms |
+| Withheld CPU time over the run: median machine, worst edge, worst encoder | 7%, 28%, 37% |
+
+The origin's failure cost no frame. One edge machine lost 51 to 63% of its CPU time from 33 to 53 s, and its load generator once did not run for 650 ms, which makes the run invalid.
+Two of its viewers had joined 1.3 s before that stall ended, from a keyframe 0.6 s old, and missed 43 and 45 frames. Both of the site's relays had reported the stalls 20 s earlier, but they share that machine.
