@@ -175,6 +175,17 @@ func (e *Link) PredictOldestArrival(now time.Duration) time.Duration {
 	return e.GetFlightStart(now) + DivideByRate(min(int(e.log.getWrite(0).endOffset-e.AckedBytes), protocol.MaxMessageSize), e.Rate)
 }
 
+// PredictOffsetArrival returns the arrival time of the bytes before offset, which is at most SentBytes, if the link has byteRate.
+func (e *Link) PredictOffsetArrival(offset uint64, byteRate float64) time.Duration {
+	arrival := e.LastArrival
+	for index, start := 0, e.AckedBytes; start < offset; index++ {
+		sent := e.log.getWrite(index)
+		end := min(sent.endOffset, offset)
+		arrival, start = max(arrival, sent.sendTime+e.RoundTrip)+DivideByRate(int(end-start), byteRate), end
+	}
+	return arrival
+}
+
 // GetSilence returns for how long bytes could have been acknowledged, and none was.
 func (e *Link) GetSilence(now time.Duration) time.Duration {
 	return now - e.GetFlightStart(now)

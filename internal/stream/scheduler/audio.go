@@ -137,3 +137,20 @@ func (s *Subscriber) onlyDelaysAudio(now time.Duration, frame *ring.Frame) bool 
 	}
 	return now+estimator.DivideByRate(s.countRemainingBytes(frame), s.tuning.OptimisticRateRatio*link.Rate) > s.getExpiryTime(frame)
 }
+
+// guardsAudio reports whether a slowdown must stop the video early. The window of state full would
+// put seconds of video before the audio, and no sender can recall it.
+func (s *Subscriber) guardsAudio() bool {
+	return s.audio.byteRate > 0 && s.state == stateFull && !s.relay
+}
+
+// detectSlowdown reports whether TCP lacks the acknowledgement of a byte that a fast link would have delivered.
+// The viewer's own Ack shows that up to ampleAckInterval later.
+func (s *Subscriber) detectSlowdown(now time.Duration) bool {
+	link, state := &s.link, &s.transport.latest
+	// TCP also counts headers and control messages.
+	pendingBytes := min(state.PendingBytes, link.CountBytesInFlight()) - estimator.MinFlightSize/2
+	// The smoothed round trip includes the path's usual jitter.
+	tolerance := state.RoundTrip - state.MinRoundTrip + maxAckDelay
+	return pendingBytes > 0 && now > link.PredictOffsetArrival(link.SentBytes-uint64(pendingBytes), fastRateRatio*s.streamRate)+tolerance
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/testing/bench/link"
+	"tuvalo.example/spectator/internal/testing/tcplink"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
@@ -63,6 +64,28 @@ func TestViewersThatAreTooSlowForVideoKeepTheAudio(t *testing.T) {
 				t.Errorf("%v kbit/s, RTT %v: level %s; expected %s", rateKbps, roundTrip, level, protocol.LevelTooSlow)
 			}
 		}
+	}
+}
+
+// A keyframe that is written just before the slowdown shows still delays the audio by seconds, so a few viewers miss some.
+func TestViewersKeepTheAudioInASuddenSlowdown(t *testing.T) {
+	const warmup = 6 * time.Second
+	t.Parallel()
+	viewers := audience{streamOptions{duration: 18 * time.Second, audioKbps: 48}, 4, 15, func(g generator, _ *recordedStream) conditions {
+		viewer := g.drawStandbyViewer(link.Profile{RTT: g.drawMillis(10, 70), Queue: 300 * millisecond, Steps: []link.Step{
+			{Duration: g.drawMillis(8000, 10_000), RateKbps: g.drawLogUniform(5000, 50_000)}, {Duration: 12 * time.Second, RateKbps: 300},
+		}}, tcplink.Config{})
+		viewer.obeysDeadlines = true
+		return viewer
+	}}
+	count := viewers.countViolations(t, func(stream *recordedStream, viewer *conditions, result *outcome) string {
+		if _, missedCount := result.countAudio(stream, viewer, warmup); missedCount > 0 {
+			return fmt.Sprintf("%d audio frames were missed", missedCount)
+		}
+		return ""
+	})
+	if count > 20 {
+		t.Errorf("%d of 60 viewers missed audio; expected at most 20", count)
 	}
 }
 

@@ -370,6 +370,9 @@ func (s *simulation) receiveMessage(now time.Duration) {
 	if delivery := received.delivery; delivery != nil {
 		s.client.level = delivery.Level
 		s.viewerAckSpacing = time.Duration(delivery.AckIntervalMillis) * millisecond
+		if s.ackTime != Never {
+			s.ackTime = s.lastAckTime + s.viewerAckSpacing
+		}
 		if !s.omitsLinkRate {
 			s.linkKbps = delivery.LinkKbps
 		}

@@ -79,8 +79,10 @@ type transportEstimate struct {
 	crossedBytes               uint64
 	lossRatio, recentLossRatio float64
 	hasShortQueue              bool
-	latest                     TransportState
-	overflowTime, restartTime  time.Duration
+	// hasSlowed is the result of detectSlowdown at the latest poll.
+	hasSlowed                 bool
+	latest                    TransportState
+	overflowTime, restartTime time.Duration
 	// fullQueueDelay is how long packets waited at the latest overflow.
 	fullQueueDelay time.Duration
 	// The link has been paced since pacingTime, most recently at pacingRate.
@@ -97,11 +99,14 @@ type transportEstimate struct {
 // It is rarely true for a link that loses no packets.
 func (s *Subscriber) NeedsTransportState(now time.Duration) bool {
 	switch {
-	case now-s.transport.restartTime >= maxRestartInterval:
+	case now-s.transport.restartTime >= maxRestartInterval, s.transport.hasSlowed:
 		return true
 	case s.link.CountBytesInFlight() == 0:
 		return false
 	case s.transport.pacingRate > 0 || !s.link.HasRateSample():
+		return true
+	case s.guardsAudio() && (s.getAckInterval() < ampleAckInterval || now-s.link.GetLastSendTime() < reducedAckInterval):
+		// A driver that batches its writes is short of CPU, and then does not poll an ample link.
 		return true
 	}
 	isOverdue := now > s.link.PredictOldestArrival(now)+s.getAckInterval()
@@ -132,6 +137,7 @@ func (s *Subscriber) SetTransportState(now time.Duration, state TransportState) 
 	}
 	transport.hasShortQueue = !s.relay && now-transport.overflowTime < overflowMemory
 	s.checkSaturation(now)
+	transport.hasSlowed = s.guardsAudio() && s.detectSlowdown(now)
 	// A retransmission also waits in the queue.
 	recoveryTime := estimator.ScaleDuration(max(state.MinRoundTrip, s.tuning.ShortQueueTime), transport.lossRatio/lossPerRoundTrip)
 	recoveryTime = min(recoveryTime, maxRecoveryTime)

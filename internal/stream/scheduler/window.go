@@ -63,7 +63,7 @@ func (s *Subscriber) hasWindow(now time.Duration, isProbe bool) bool {
 	switch {
 	case link.CountBytesInFlight() == 0:
 		return true
-	case s.mustDrain(now):
+	case s.mustDrain(now), s.transport.hasSlowed:
 		return false
 	case link.IsAudioTimely && !link.HasVideoInFlight():
 		return true // as on an idle link, because only video can correct a rate that is too low
@@ -87,7 +87,7 @@ func (s *Subscriber) getWindow(isProbe bool) float64 {
 	switch {
 	case s.transport.hasShortQueue:
 		queueTime, gain = s.tuning.ShortQueueTime+s.writeInterval, max(s.getMinPacingRate()/link.Rate, 1)
-	case s.state == stateReduced || !s.relay && s.transport.showsQueue():
+	case s.state == stateReduced || !s.relay && s.transport.showsQueue() || s.guardsAudio() && s.isSlow():
 		queueTime = max(s.tuning.ReducedQueueTime, s.tuning.MinReducedQueueTime+link.Jitter-link.RecoveryTime) + s.writeInterval
 		if isProbe && s.state == stateReduced {
 			gain = s.tuning.KeyframeWindowGain
