@@ -26,6 +26,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [Chunked or whole frames](chunked-or-whole-frames.md)
 - [One sequence space for all tracks](track-sequences.md)
 - [Sending audio beside video](audio-delivery.md)
+- [Sound in a sudden slowdown](sudden-slowdown.md)
 - [Frame age without synchronized clocks](clock-bounds.md)
 - [What a new connection knows about its link](connection-start.md)
 - [Telling a delay from a slow link](delay-or-slow-link.md)

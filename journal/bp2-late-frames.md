@@ -37,7 +37,22 @@ On kernel links, the efficiency of the former was 0.50 instead of 0.52.
 holds that backlog. Both acknowledge the same bytes at the same times until the bucket is empty. The fast viewer is owed every frame, so the relay
 must have the next round trip's frames in flight by then, and a slow enough link makes those late. Only the viewer can refuse them.
 In the model, 53 of 1,200 weak viewers that resume within 4 s of their join and ignore Deadline get a late frame, before and after these fixes.
-That audience also has links without a bucket, whose clients claim a fast link.
+That audience also has links without a bucket, whose clients claim a fast link. In a later sample of 2,000, 131 got one. Of the 65 that were listed, 62 had a bucket
+that holds a keyframe, and the other three had a queue of about one round trip.
+
+`TestOnlyDeadlinePreventsALateFrameAtTheEndOfABurst` has the two histories. Both viewers are 200 ms away, join at 2 s and lose their relay from 3.5 to 4.5 s.
+
+| | The fast viewer | The slow viewer |
+|---|---|---|
+| Link | Never limited | 500 kbit/s, after a burst of 500 kB |
+| What the relay reads and writes, up to the last chunk of frame F | The same bytes at the same times | The same |
+| If it completes F | Correct | F is late |
+| If it withholds F | It is owed F and its successors | Correct |
+
+A sender could postpone this F, but not every one: the fast viewer's frames must complete at the stream's rate, so on average one round trip of completed frames is
+unacknowledged, and the bucket can end at any such moment. Those frames are late whenever their age plus the round trip times the stream's rate over the link's exceeds 2 s.
+With an age of 1 s and 200 ms, that is any link below a fifth of the stream; with 1.6 s, below half. The safe default is to send the frame with a Deadline,
+which the test shows to prevent the late receipt.
 
 Two smaller remainders have no such proof. Both need a client that ignores Deadline, or a frame that has none.
 

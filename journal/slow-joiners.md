@@ -42,7 +42,7 @@ The rules for joiners and short queues need TCP's state, so they gain nothing be
 - **The freeze after an outage stays at 3.6 s, and frame efficiency at 0.80.** After 2.5 s the reference chain has expired. The link must drain its queue and carry a keyframe,
   and if the cached one is too old, wait for the next. In the trace that was read, the link was busy throughout.
 - **Audio lowers efficiency against an optimum that ignores it.** With its headers it takes about a tenth of 800 kbit/s, all of it from the T0 frames, and base efficiency there was 0.60 instead of 0.77 before these rules.
-- **A sudden slowdown** still puts over half a second of the stream in flight, because a fast viewer acknowledges only every 250 ms. No sender can recall those bytes.
+- **A sudden slowdown** still puts over half a second of the stream in flight, because a fast viewer acknowledges only every 250 ms. No sender can recall those bytes. A viewer with sound [now stops sooner](sudden-slowdown.md).
 
 ## In Chromium
 

@@ -16,3 +16,11 @@ but without it `TestDeliveryRecoversFromArbitraryConditions` fails at its defaul
 
 **Attempts.** Trusting up to 200 ms of the handshake ended the failures of those 4,800 joiners. But 48 instead of 2 of 16,000 weak viewers with an overstated
 handshake then got a late frame. A limit of 400 ms had failed in the same way. Letting a joiner's first keyframe wait for a better estimate changed nothing.
+
+## The late frame at 13 kbit/s
+
+A write counted as one on an idle link as soon as all chunks were acknowledged, although a second of heartbeats was still queued. Two such writes raised the round trip
+from 167 to 650 ms, and the next sample then showed three times the link's rate. A link is now idle only once its heartbeats are predicted to have left.
+Of 12,000 viewers at 3 to 15% of streams of 250 and 600 kbit/s, 2 get a late frame instead of 22. Those two were not traced. `TestQueuedHeartbeatsDoNotCountAsDistance` failed without the fix.
+
+At `-seeds 72` no frame is late. One viewer on a route of 498 ms still loses a few T1 frames, because its round trip is underestimated by 47 ms.

@@ -38,7 +38,7 @@ func TestKnownBugT2UplinkTestsFailBeyondTheirDefaultSeeds(t *testing.T) {
 }
 
 func TestKnownBugT2SchedulerPropertiesFailBeyondTheirDefaultSeeds(t *testing.T) {
-	const symptom = `^(a fast viewer missed frames|frames were late)$`
+	const symptom = `^(a fast viewer missed frames|frames are still dropped long after the link recovered)$`
 	t.Parallel()
 	RunIsolated(t, func() {
 		failures := runSeededTests(t, `_test\.go:\d+: (.*)`, "../../internal/stream/scheduler", "-seeds=72",

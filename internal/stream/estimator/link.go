@@ -202,7 +202,8 @@ func (e *Link) GetResponseTime() time.Duration {
 
 // RecordSend takes a message of byteCount bytes. All messages of one write have the same now.
 func (e *Link) RecordSend(now time.Duration, byteCount int, isVideo bool) {
-	if e.SentBytes == e.AckedBytes {
+	// Heartbeats can remain on a narrow link, and their delay would count as distance.
+	if e.SentBytes == e.AckedBytes && e.PredictArrival(now, 0, e.Rate) < now+e.RoundTrip+MinQueueDelay {
 		e.idleOffset = e.SentBytes
 	}
 	if isVideo && !e.HasVideoInFlight() {

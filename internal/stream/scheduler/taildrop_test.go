@@ -75,3 +75,17 @@ func TestNoFrameIsLateBehindTheQueueOfANarrowLink(t *testing.T) {
 		t.Errorf("%d viewers had a violation; expected 0", count)
 	}
 }
+
+// A chunk takes these links most of a second, and the heartbeats of that time delay the next write.
+func TestQueuedHeartbeatsDoNotCountAsDistance(t *testing.T) {
+	t.Parallel()
+	options := streamOptions{duration: 25 * time.Second, bitrateKbps: 250, keyframeRatio: 3}
+	viewers := audience{options, 10, 100, func(g generator, stream *recordedStream) conditions {
+		viewer := g.drawViewer(stream, 0.04, 0.08)
+		viewer.disconnections = g.drawIntervals(0, 2500)
+		return viewer
+	}}
+	if count := viewers.countViolations(t, findLateFrame); count > 0 {
+		t.Errorf("%d viewers received a late frame; expected 0", count)
+	}
+}
