@@ -74,3 +74,24 @@ func TestPublisherWarnsAndFindsItsOriginAtANewAddress(t *testing.T) {
 	viewer.WaitForFrames(t, 30)
 	testenv.RequireNoError(t, publisher.Stop(testcluster.NewContext(t))) // fails unless every frame is saved
 }
+
+func TestPublisherLeavesAnOriginWhosePathIsSlow(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
+	linktest.RunIsolated(t, func() {
+		c := testcluster.Start(t, localcluster.Spec{Origins: 2, Archives: 3})
+		profile := link.Profile{RTT: 10 * time.Millisecond, Queue: 50 * time.Millisecond, Steps: []link.Step{
+			{Duration: 4 * time.Second, RateKbps: 8000}, {Duration: time.Hour, RateKbps: 800},
+		}}
+		linktest.ShapePorts(t, kernellink.Config{Profile: profile, IsUplink: true}, c.FindNode("origin-0").Public.Port)
+		publisher := c.StartMatch(t, "final", "--bitrate-kbps=2500")
+		viewer := testcluster.StartViewer(t, c.Client, "final")
+		testenv.WaitUntil(t, testcluster.Timeout, func() error {
+			if output := readText(t, publisher.LogPath); !strings.Contains(output, "the active origin is origin-1") {
+				return fmt.Errorf("tuvalo publish printed %q; expected a move to origin-1", output)
+			}
+			return nil
+		})
+		t.Logf("the viewer missed %d frames", viewer.WaitForFrames(t, 30))
+		testenv.RequireNoError(t, publisher.Stop(testcluster.NewContext(t))) // fails unless every frame is saved
+	})
+}

@@ -52,6 +52,8 @@ type Accept struct {
 	AckIntervalMillis int `json:"ack_interval_ms,omitempty"`
 	// Standby is true if the server honors Subscribe.Standby.
 	Standby bool `json:"standby,omitempty"`
+	// TakesPadding is true if the server ignores a publisher's Padding.
+	TakesPadding bool `json:"takes_padding,omitempty"`
 	// Encoder is set by origins on the internal listener.
 	Encoder *EncoderStatus `json:"encoder,omitempty"`
 }

@@ -12,7 +12,7 @@ import (
 //
 //	subscriber -> server:  Subscribe, then Ack, Ping, Pause, Resume, KeyframeRequest, Report (relays only)
 //	server -> subscriber:  Accept, then StreamConfig, Chunk, Deadline, Heartbeat, Pong, Delivery, End
-//	publisher -> origin:   Publish, then Activate, Pause, Chunk, Backfill, Discard, Heartbeat, Ping, End
+//	publisher -> origin:   Publish, then Activate, Pause, Chunk, Backfill, Discard, Heartbeat, Ping, Padding, End
 //	origin -> publisher:   Accept, then Heartbeat, Pong, Receipt, Saved, KeyframeRequest, Bitrate, OriginStatus, End
 //
 // A server may send Error at any time, and then closes the connection.

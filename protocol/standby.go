@@ -23,11 +23,20 @@ type WarmUp struct {
 	ByteCount int `json:"byte_count"`
 }
 
+// Padding has no meaning, and parses as Unknown. A publisher sends it to measure the path to its standby origin.
+type Padding struct {
+	Filler string `json:"filler"`
+}
+
+// IsPadding reports whether a result of Parse is Padding.
+func IsPadding(message Message) bool { return message.messageType() == TypePadding }
+
 // PeerAvailable tells a viewer that its relay is no longer the only usable one of its site or cluster,
 // so that it can have a standby again.
 type PeerAvailable struct{}
 
 func (*WarmUp) messageType() MessageType        { return TypeWarmUp }
+func (*Padding) messageType() MessageType       { return TypePadding }
 func (*PeerAvailable) messageType() MessageType { return TypePeerAvailable }
 
 func init() {

@@ -181,6 +181,9 @@ func (p *pair) runCommand(command string, arguments []string) {
 	case "write": // KIND, after 1 ms
 		p.Advance(time.Millisecond)
 		p.writeFrame(kindsByName[arguments[0]], 1)
+	case "write-keyframe": // SIZE, after 1 ms
+		p.Advance(time.Millisecond)
+		p.writeFrame(protocol.Keyframe, testenv.Must(strconv.Atoi(arguments[0]))(p.T))
 	case "end":
 		p.callBoth("endMatch", 0, nil, p.publisher.End)
 	default:
@@ -372,6 +375,7 @@ func (p *pair) drawMessage(random *rand.Rand) protocol.Message {
 				HasRoots: random.IntN(2) == 0, RootsIdle: random.IntN(3) == 0, RootsNewest: recent,
 				SaveError:    []string{"", "disk full"}[random.IntN(2)],
 				IsSavingSlow: random.IntN(3) == 0, HasLostPacket: random.IntN(10) == 0,
+				MovePreference: protocol.MovePreference{RequestsMove: random.IntN(5) == 0, IsBusy: random.IntN(3) == 0},
 			})
 	}
 	return messages[random.IntN(len(messages))]

@@ -124,6 +124,7 @@ func (m *Match) Connect(now time.Duration, peer Peer, assignment cluster.Assignm
 	}
 	peer.Send(&protocol.Accept{
 		Node: m.nodeID, State: encoder.sentState, ClientTime: publish.ClientTime, ServerTime: protocol.ToMicroseconds(now),
+		TakesPadding: true,
 	})
 	return encoder, nil
 }
@@ -186,7 +187,9 @@ func (m *Match) HandleMessage(now time.Duration, encoder *Encoder, message proto
 	case *protocol.End:
 		return encoder.end(message)
 	default:
-		return protocol.Errorf(protocol.CodeBadRequest, "a publisher may not send %T", message)
+		if !protocol.IsPadding(message) {
+			return protocol.Errorf(protocol.CodeBadRequest, "a publisher may not send %T", message)
+		}
 	}
 	return nil
 }

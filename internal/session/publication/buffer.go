@@ -44,6 +44,15 @@ func (b *resendBuffer) trim(now time.Duration, savedThrough uint32) {
 	}
 }
 
+// getByteRate returns the stream's bytes per second during the last protocol.MaxFrameAge.
+func (b *resendBuffer) getByteRate(now time.Duration) int {
+	byteCount := 0
+	for index := len(b.frames) - 1; index >= 0 && now-b.frames[index].CaptureTime < protocol.MaxFrameAge; index-- {
+		byteCount += len(b.frames[index].Payload)
+	}
+	return byteCount / int(protocol.MaxFrameAge/time.Second)
+}
+
 // listFramesAfter returns the buffered frames whose sequences exceed sequence.
 func (b *resendBuffer) listFramesAfter(sequence uint32) []protocol.Frame {
 	return b.frames[min(max(sequence, b.droppedThrough)-b.droppedThrough, uint32(len(b.frames))):]

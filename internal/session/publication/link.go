@@ -43,21 +43,23 @@ type originLink struct {
 	roundTrip    time.Duration // of the last Accept, or connectionTimeout before the first
 	recoveredAt  time.Duration // recoveryPeriod after it was last starved
 	wasSlow      bool          // as the active origin, since saving last caught up
-	scratch      []byte
+	// penalizedUntil is slowPathPenalty after the session left the origin for its slow path.
+	penalizedUntil time.Duration
+	scratch        []byte
 	originConnection
 }
 
 // originConnection is the part of an originLink that a disconnection resets.
 type originConnection struct {
-	connected         bool // dialing or open
-	id                transport.ConnectionID
-	accepted          bool
-	state             protocol.SourceState
-	status            protocol.OriginStatus
-	statusAt, heardAt time.Duration
-	leftAt            time.Duration         // when it last ceased to be active
-	successorStatus   protocol.OriginStatus // at leftAt
-	clock             clocksync.Estimator
+	connected              bool // dialing or open
+	id                     transport.ConnectionID
+	accepted, takesPadding bool
+	state                  protocol.SourceState
+	status                 protocol.OriginStatus
+	statusAt, heardAt      time.Duration
+	leftAt                 time.Duration         // when it last ceased to be active
+	successorStatus        protocol.OriginStatus // at leftAt
+	clock                  clocksync.Estimator
 
 	heartbeatAt, pingedAt, pingInterval time.Duration
 	// answeredAt is when the latest Ping that has its Pong was sent.
@@ -83,6 +85,11 @@ func (l *originLink) closeConnection() {
 func (l *originLink) send(message protocol.Message) {
 	l.scratch = protocol.Append(l.scratch[:0], message)
 	l.transport.Send(l.id, l.scratch)
+}
+
+func (l *originLink) sendPing(now time.Duration) {
+	l.pingedAt, l.pingInterval = now, min(max(2*l.pingInterval, firstPingInterval), maxPingInterval)
+	l.send(&protocol.Ping{ClientTime: now})
 }
 
 // sendVideo sends a Chunk or a Backfill.
@@ -167,7 +174,7 @@ func (s *Session) HandleMessage(now time.Duration, id transport.ConnectionID, da
 	case *protocol.Accept:
 		link.accepted, link.state, link.failureCount, link.lastError, link.heartbeatAt = true, message.State, 0, nil, now
 		link.clock.AddSample(message.ClientTime.Duration(), message.ServerTime.Duration(), now)
-		link.roundTrip = link.clock.MinRTT()
+		link.roundTrip, link.takesPadding = link.clock.MinRTT(), message.TakesPadding
 	case *protocol.Heartbeat:
 		link.state = message.State
 	case *protocol.Pong:
@@ -269,8 +276,7 @@ func (s *Session) maintainLink(now time.Duration, link *originLink) {
 		link.send(&protocol.Heartbeat{Newest: protocol.FrameID{Epoch: s.newest.Epoch, Sequence: s.getReceivedSequence()}})
 	}
 	if link.accepted && now >= s.getPingTime(link) {
-		link.pingedAt, link.pingInterval = now, min(max(2*link.pingInterval, firstPingInterval), maxPingInterval)
-		link.send(&protocol.Ping{ClientTime: now})
+		link.sendPing(now)
 	}
 }
 

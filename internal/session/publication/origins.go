@@ -38,7 +38,10 @@ func (s *Session) chooseOrigin(now time.Duration) *originLink {
 			return link
 		}
 	}
-	return nil
+	if s.active == nil {
+		return nil
+	}
+	return s.testPath(now)
 }
 
 func (s *Session) isBetterThanActive(now time.Duration, standby *originLink) bool {
@@ -54,11 +57,16 @@ func (s *Session) isBetterThanActive(now time.Duration, standby *originLink) boo
 	case s.exceedsSourceLag(now, standby):
 		return true
 	}
-	// Saving matters less than live delivery, so the frames stay with the only origin that relays reach.
-	canSave := standby.state == protocol.StateHealthy && now >= standby.recoveredAt &&
-		(standby.status.HasRoots || !active.status.HasRoots)
 	savesFaster := active.status.IsSavingSlow && !standby.status.IsSavingSlow && !standby.wasSlow
-	return canSave && (active.state == protocol.StateStarved || savesFaster || active.status.RequestsMove && standby.hasRoom())
+	isOptional := savesFaster || active.status.RequestsMove && standby.hasRoom()
+	return s.canTakeOver(now, standby) && (active.state == protocol.StateStarved || isOptional && now >= standby.penalizedUntil)
+}
+
+// canTakeOver reports whether standby can save and deliver. Saving matters less than live delivery,
+// so the frames stay with the only origin that relays reach.
+func (s *Session) canTakeOver(now time.Duration, standby *originLink) bool {
+	return standby.accepted && standby.state == protocol.StateHealthy && now >= standby.recoveredAt &&
+		(standby.status.HasRoots || !s.active.status.HasRoots)
 }
 
 // hasRoom reports whether the standby should take a match that still works on the active origin.

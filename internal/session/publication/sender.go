@@ -23,9 +23,9 @@ const (
 
 // sentFrame is a live frame that the origin has once it has read endOffset bytes.
 type sentFrame struct {
-	sequence                uint32
-	endOffset               uint64
-	captureTime, receivedAt time.Duration
+	sequence                        uint32
+	endOffset                       uint64
+	captureTime, sentAt, receivedAt time.Duration
 	// windowStart is the latest capture time of this frame and those sent before. The encoders
 	// of two tracks differ in their delay, which must not count as a queue.
 	windowStart time.Duration
@@ -87,6 +87,14 @@ func newSender(now time.Duration, link *originLink, buffer *resendBuffer, receiv
 // getArrivalAge returns the least age at the origin of a frame that is acknowledged now.
 func (s *sender) getArrivalAge(now, captureTime time.Duration) time.Duration {
 	return now - captureTime - s.link.clock.MinRTT()/2
+}
+
+// getBacklogAge returns by how much the receipt of the oldest live frame in flight is overdue.
+func (s *sender) getBacklogAge(now time.Duration) time.Duration {
+	if len(s.inFlight) == 0 {
+		return 0
+	}
+	return now - s.inFlight[0].sentAt - s.link.clock.MinRTT()
 }
 
 // recordProgress takes the link's new receipt, whose predecessor had previousByteCount.
@@ -164,7 +172,8 @@ func (s *sender) sendLiveFrame(now time.Duration, frame *protocol.Frame) {
 	}
 	s.liveThrough, s.windowStart = frame.Sequence, max(s.windowStart, frame.CaptureTime)
 	s.inFlight = append(s.inFlight, sentFrame{
-		sequence: frame.Sequence, endOffset: s.link.sentBytes, captureTime: frame.CaptureTime, windowStart: s.windowStart,
+		sequence: frame.Sequence, endOffset: s.link.sentBytes, captureTime: frame.CaptureTime, sentAt: now,
+		windowStart: s.windowStart,
 	})
 }
 

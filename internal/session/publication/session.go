@@ -80,6 +80,7 @@ type Session struct {
 	lookupAt           time.Duration // the earliest time of the next RequestOrigins
 	deadline           time.Duration
 	localStall         stall.Detector
+	pathTest           pathTest
 }
 
 // New returns a session that connects at its first Tick.

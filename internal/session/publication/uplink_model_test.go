@@ -2,6 +2,7 @@ package publication
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"math/rand/v2"
 	"testing"
@@ -29,9 +30,11 @@ var modelPayload = make([]byte, protocol.MaxFrameSize)
 type uplinkModel struct {
 	fixture
 	up, down *tcplink.Link
-	random   *rand.Rand
-	sockets  []*modelSocket
-	origins  map[string]*modelOrigin
+	// sparseFlows, if not nil, carries the standby's probes past the queue of up, as a router with fair queueing does.
+	sparseFlows *tcplink.Link
+	random      *rand.Rand
+	sockets     []*modelSocket
+	origins     map[string]*modelOrigin
 
 	ignoresKeyframeRequests, forcesKeyframe bool
 	captureTimes                            []time.Duration // by sequence - 1
@@ -127,6 +130,8 @@ type modelOrigin struct {
 	match                           *ingest.Match
 	unforwarded                     []protocol.FrameHeader
 	isPaused, isDead, isPartitioned bool
+	// path, if not nil, replaces the shared uplink.
+	path *tcplink.Link
 }
 
 func (*modelOrigin) SetConfig(protocol.StreamConfig) {}
@@ -164,7 +169,7 @@ type modelSocket struct {
 	id                  transport.ConnectionID
 	origin              *modelOrigin
 	encoder             *ingest.Encoder
-	up, down            modelPipe
+	up, down, sparse    modelPipe
 	openAt, sentAt      time.Duration
 	isClosed, isRefused bool
 }
@@ -182,7 +187,13 @@ func (m *uplinkModel) Dial(endpoint protocol.Endpoint) transport.ConnectionID {
 
 func (m *uplinkModel) Send(id transport.ConnectionID, message []byte) {
 	m.sentBytes += len(message)
-	m.sockets[id].up.writeMessage(m.Now, bytes.Clone(message))
+	s, messageType := m.sockets[id], protocol.GetType(message)
+	isProbe := messageType == protocol.TypePing || messageType == protocol.TypePadding
+	if m.sparseFlows != nil && isProbe && m.session.findLink(id) != m.session.active {
+		s.sparse.writeMessage(m.Now, bytes.Clone(message))
+	} else {
+		s.up.writeMessage(m.Now, bytes.Clone(message))
+	}
 }
 
 func (m *uplinkModel) Close(id transport.ConnectionID) { m.sockets[id].isClosed = true }
@@ -198,11 +209,18 @@ func (s *modelSocket) transferMessages() {
 		return
 	}
 	if s.up.tcp == nil {
-		s.up.tcp, s.down.tcp = m.up.Connect(m.Now), m.down.Connect(m.Now)
+		s.up.tcp, s.down.tcp = cmp.Or(s.origin.path, m.up).Connect(m.Now), m.down.Connect(m.Now)
+		if m.sparseFlows != nil {
+			s.sparse.tcp = m.sparseFlows.Connect(m.Now)
+		}
 		m.session.HandleOpen(m.Now, s.id)
 	}
 	if s.up.tcp.Advance(m.Now); !s.origin.isPaused {
-		for _, data := range s.up.readMessages(m.Now) {
+		messages := s.up.readMessages(m.Now)
+		if s.sparse.tcp != nil {
+			messages = append(messages, s.sparse.readMessages(m.Now)...)
+		}
+		for _, data := range messages {
 			message := testenv.Must(protocol.Parse(data))(m.T)
 			if publish, ok := message.(*protocol.Publish); ok {
 				s.encoder = testenv.Must(s.origin.match.Connect(m.Now, s, cluster.Assignment{Epoch: 1}, publish))(m.T)

@@ -25,7 +25,7 @@ export class FrameSender {
   /** The last sequence that was sent live or skipped. */
   #liveThrough;
   #skippedThrough = 0;
-  /** @type {{sequence: number, endOffset: number, captureTime: number, windowStart: number}[]} */
+  /** @type {{sequence: number, endOffset: number, captureTime: number, sentAt: number, windowStart: number}[]} */
   #inFlight = [];
   /** The latest capture time of any frame sent. The difference of two encoders' delays must not count as a queue. */
   #windowStart = -Infinity;
@@ -59,6 +59,11 @@ export class FrameSender {
     if (this.#isLate || this.#recentProgress.length === 0) return 0;
     const waiting = [...this.#buffer.listFramesAfter(Math.max(this.#liveThrough, this.receivedThrough))];
     return waiting.reduce((size, frame) => size + (frame.capture_time > this.activatedAt ? frame.payload.length : 0), 0);
+  }
+
+  /** Returns by how much the receipt of the oldest live frame in flight is overdue. @param {number} now */
+  getBacklogAge(now) {
+    return this.#inFlight.length === 0 ? 0 : now - this.#inFlight[0].sentAt - this.#link.clock.minRTT;
   }
 
   /** Takes the link's new receipt. @param {number} now @param {number} previousByteCount */
@@ -132,7 +137,7 @@ export class FrameSender {
     this.#liveThrough = frame.sequence;
     this.#windowStart = Math.max(this.#windowStart, frame.capture_time);
     this.#inFlight.push({
-      sequence: frame.sequence, endOffset: link.sentBytes, captureTime: frame.capture_time, windowStart: this.#windowStart,
+      sequence: frame.sequence, endOffset: link.sentBytes, captureTime: frame.capture_time, sentAt: now, windowStart: this.#windowStart,
     });
   }
 

@@ -5,6 +5,7 @@ import { EMPTY_CURSOR, MAX_FRAME_AGE, MILLISECOND, SourceState, compareFrameIDs 
 /**
  * @import {FrameSender} from './frame-sender.js'
  * @import {OriginLink} from './origin-link.js'
+ * @import {PathTest} from './path-test.js'
  * @import {Frame} from './protocol.js'
  *
  * @typedef {{link: OriginLink, sender: FrameSender, epoch: number, probeTime: number}} ActiveOrigin
@@ -23,15 +24,18 @@ const MAX_INITIAL_SOURCE_LAG = 700 * MILLISECOND;
 /** Bounds the handshakes on a link that loses or reorders packets of every connection. */
 const MIN_STANDBY_AGE = 3000 * MILLISECOND;
 
-/** Returns the origin to move to, if any. @param {number} now @param {OriginLink[]} links @param {ActiveOrigin} [active] */
-export function chooseOrigin(now, links, active) {
+/**
+ * Returns the origin to move to, if any.
+ * @param {number} now @param {OriginLink[]} links @param {PathTest} pathTest @param {ActiveOrigin} [active]
+ */
+export function chooseOrigin(now, links, pathTest, active) {
   for (const link of links) {
-    if (link.connected && !link.accepted && !link.lastError && now < link.dialAt + PREFERENCE_TIMEOUT) break;
+    if (link.connected && !link.accepted && !link.lastError && now < link.dialAt + PREFERENCE_TIMEOUT) return undefined;
     // An origin that was left must speak again before it can be chosen.
     const isHeard = link.heardAt >= link.leftAt && now < link.heardAt + STANDBY_SILENCE_TIMEOUT;
     if (link !== active?.link && link.accepted && isHeard && (!active || isBetterThanActive(now, link, active))) return link;
   }
-  return undefined;
+  return active && pathTest.testPath(now, links, active);
 }
 
 /** @param {number} now @param {OriginLink} standby @param {ActiveOrigin} active */
@@ -40,12 +44,20 @@ function isBetterThanActive(now, standby, active) {
   if (standby.answeredAt >= active.probeTime) return true;
   if (standby.state === SourceState.DRAINING) return false;
   if (active.link.state === SourceState.DRAINING || exceedsSourceLag(now, standby, active)) return true;
-  // Saving matters less than live delivery, so the frames stay with the only origin that relays reach.
-  const canSave = standby.state === SourceState.HEALTHY && now >= standby.recoveredAt &&
-    (standby.status.has_roots || !active.link.status.has_roots);
   const savesFaster = active.link.status.saving_slow && !standby.status.saving_slow && !standby.wasSlow;
-  const isRequested = active.link.status.move_requested && hasRoom(standby);
-  return canSave && (active.link.state === SourceState.STARVED || savesFaster || isRequested);
+  const isOptional = savesFaster || (active.link.status.move_requested && hasRoom(standby));
+  return canTakeOver(now, standby, active.link) &&
+    (active.link.state === SourceState.STARVED || (isOptional && now >= standby.penalizedUntil));
+}
+
+/**
+ * Returns whether `standby` can save and deliver. Saving matters less than live delivery, so the frames stay
+ * with the only origin that relays reach.
+ * @param {number} now @param {OriginLink} standby @param {OriginLink} active
+ */
+export function canTakeOver(now, standby, active) {
+  return standby.accepted && standby.state === SourceState.HEALTHY && now >= standby.recoveredAt &&
+    (standby.status.has_roots || !active.status.has_roots);
 }
 
 /** Returns whether a standby should take a match that still works on the active origin. @param {OriginLink} standby */

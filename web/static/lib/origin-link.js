@@ -24,6 +24,7 @@ class OriginConnection {
   connected = false;
   id = 0;
   accepted = false;
+  takesPadding = false;
   /** @type {number} */
   state = SourceState.HEALTHY;
   /** @type {Message} */
@@ -54,6 +55,8 @@ export class OriginLink extends OriginConnection {
   recoveredAt = 0;
   /** Whether it saved slowly as the active origin, since saving last caught up. */
   wasSlow = false;
+  /** Until when only a failure makes it active, because its path was slow. */
+  penalizedUntil = 0;
   /** Of the next connection, or of the open one. */
   dialAt = 0;
   /** Of the last Accept. */

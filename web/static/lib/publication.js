@@ -6,6 +6,7 @@ import { FrameSender } from './frame-sender.js';
 import { KeyframeLimiter } from './keyframe-limiter.js';
 import { ACTIVE_SILENCE_TIMEOUT, chooseOrigin, needsOriginWithRoom, replaceLossyStandbys, updateSlowOrigins } from './origin-choice.js';
 import { CONNECTION_TIMEOUT, OriginLink, PUBLISHER_HEARTBEAT_INTERVAL, updateOriginLinks } from './origin-link.js';
+import { PathTest } from './path-test.js';
 import { MAX_FRAME_AGE, MILLISECOND, SECOND, SourceState, TuvaloError, parseMessage, toTuvaloError } from './protocol.js';
 import { ResendBuffer } from './resend-buffer.js';
 import { SaveStatus } from './save-status.js';
@@ -49,6 +50,7 @@ export class Publication {
   /** Of the latest activation. @type {FrameSender | undefined} */
   #sender;
   #buffer = new ResendBuffer();
+  #pathTest = new PathTest(this.#buffer);
   #savedThrough = 0;
   #saveStatus = new SaveStatus();
   /** The sequence up to which the active origin needs no frame. */
@@ -169,7 +171,7 @@ export class Publication {
     if (this.#active) this.#maintainLink(now, this.#active);
     for (const link of this.#links) this.#maintainLink(now, link);
     if (this.#active) updateSlowOrigins(now, this.#links, this.#active, this.#buffer.getFrameAfter(this.#savedThrough));
-    const next = chooseOrigin(now, this.#links, this.#describeActive());
+    const next = chooseOrigin(now, this.#links, this.#pathTest, this.#describeActive());
     if (next) this.#activateOrigin(now, next);
     if (this.#active) replaceLossyStandbys(now, this.#links, this.#active);
     if (this.#active && needsOriginWithRoom(this.#links, this.#active)) this.#requestOrigins(now);
@@ -201,6 +203,7 @@ export class Publication {
         Object.assign(link, { accepted: true, state: message.state ?? SourceState.HEALTHY, failureCount: 0, lastError: '', heartbeatAt: now });
         link.clock.addSample(message.client_time_us ?? 0, message.server_time_us ?? 0, now);
         link.roundTrip = link.clock.minRTT;
+        link.takesPadding = Boolean(message.takes_padding);
         break;
       case 'Heartbeat':
         link.state = message.state;

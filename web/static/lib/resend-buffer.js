@@ -1,4 +1,4 @@
-import { MAX_FRAME_AGE } from './protocol.js';
+import { MAX_FRAME_AGE, SECOND } from './protocol.js';
 
 /** @import {Frame} from './protocol.js' */
 
@@ -33,6 +33,15 @@ export class ResendBuffer {
       this.droppedThrough = oldest.sequence;
       this.frames.shift();
     }
+  }
+
+  /** Returns the stream's bytes per second during the last MAX_FRAME_AGE. @param {number} now */
+  getByteRate(now) {
+    let byteCount = 0;
+    for (let index = this.frames.length - 1; now - this.frames[index]?.capture_time < MAX_FRAME_AGE; index--) {
+      byteCount += this.frames[index].payload.length;
+    }
+    return Math.floor(byteCount * SECOND / MAX_FRAME_AGE);
   }
 
   /** Returns the first buffered frame whose sequence exceeds `sequence`. @param {number} sequence @returns {Frame | undefined} */
