@@ -2,6 +2,9 @@ package cluster
 
 import "time"
 
+// HandoverPercent of withheld CPU time makes a stalling node give up work that has not failed yet.
+const HandoverPercent = 35
+
 // ArchiveLink is an origin's connection to one archive node.
 type ArchiveLink struct {
 	// IsSlow is true while the node answers frames more slowly than the origin receives them.

@@ -263,6 +263,9 @@ func (s *server) run(ctx context.Context) error {
 	tasks.Go(func() { repeatTask(ctx, logEndInterval, s.storeLogEnds) })
 	tasks.Go(func() { repeatTask(ctx, sweepInterval, s.forgetRemovedNodes) })
 	tasks.Go(func() { repeatTask(ctx, sweepInterval, s.addActiveOrigins) })
+	tasks.Go(func() {
+		repeatTask(ctx, leadershipCheckInterval, func(ctx context.Context) { s.leaveLeadership(ctx, member) })
+	})
 	tasks.Go(func() { sweeper.run(ctx) })
 	tasks.Go(func() { repeatTask(ctx, sweepInterval, s.recordArchivedEnds) })
 	tasks.Go(func() { repeatTask(ctx, sweepInterval, s.completeForcedEnds) })

@@ -4,15 +4,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/node/utilization"
 	"tuvalo.example/spectator/protocol"
 )
 
 // journal/stalling-hosts.md has the measurements behind these values.
 const (
-	// handoverShare of withheld CPU time makes a stalling origin give up its matches.
-	handoverShare = 0.35
-	// It asks each encoder for requestDuration in every requestCycle. A standby that regains room
+	// A stalling origin asks each encoder for requestDuration in every requestCycle. A standby that regains room
 	// therefore gets the matches one by one, and can stop them before it is overloaded.
 	requestCycle, requestDuration = 4 * time.Second, 500 * time.Millisecond
 	// maxSharedLag on all links to the archive means that the origin's own network or CPU has a queue.
@@ -35,7 +34,7 @@ func (h *handover) update(now time.Duration, host utilization.HostStatus, load f
 		h.busyUntil = now + busyPeriod
 	}
 	h.isBusy.Store(host.IsStalling || now < h.busyUntil)
-	h.isGivingUp.Store(host.IsStalling && host.WithheldShare >= handoverShare)
+	h.isGivingUp.Store(host.IsStalling && 100*host.WithheldShare >= cluster.HandoverPercent)
 }
 
 // getPreference returns what to tell an encoder. phase is random for each, and below requestCycle.

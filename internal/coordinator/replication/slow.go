@@ -16,15 +16,16 @@ func (p *planner) listDownNodes() map[string]bool {
 }
 
 // selectSlowVoters returns the voter to replace, for each of matches that should move now. A match whose saving
-// lags moves at once. The others still have a quorum, so a slow node hands over one of them at a time. All
-// coordinators scan matches in the same order, so their writes conflict instead of adding up.
+// lags moves at once. The others still have a quorum, so a slow node hands over one of them at a time, as
+// does a stalling node that keeps up. All coordinators scan matches in the same order, so their writes
+// conflict instead of adding up.
 func (p *planner) selectSlowVoters(
 	matches []cluster.MatchRecord, origins []cluster.NodeStatus,
 ) map[cluster.MatchKey]string {
 	linksByMatch := map[cluster.MatchKey]map[string]cluster.ArchiveLink{}
 	for _, origin := range origins {
 		for _, load := range origin.Load.Matches {
-			if load.Publishing && !origin.IsSlow() { // other archive nodes do not help a slow origin
+			if load.Publishing && origin.SlowLagMillis == 0 { // other archive nodes do not help a slow origin
 				linksByMatch[load.Key] = origin.Load.ArchiveLinks
 			}
 		}
@@ -38,6 +39,12 @@ func (p *planner) selectSlowVoters(
 			}
 		}
 	}
+	withheldPercents := map[string]int{}
+	for _, node := range p.archives {
+		if node.Stalling && node.Load.WithheldPercent >= cluster.HandoverPercent {
+			withheldPercents[node.ID] = node.Load.WithheldPercent
+		}
+	}
 	slowVoters := map[cluster.MatchKey]string{}
 	for _, match := range matches {
 		links, slowest, fastCount := linksByMatch[match.Key()], "", 0
@@ -48,12 +55,32 @@ func (p *planner) selectSlowVoters(
 				slowest = node
 			}
 		}
-		hasAlternative := slices.ContainsFunc(p.archives, func(node cluster.NodeStatus) bool {
-			return slowest != "" && p.isHealthy(node) && !node.Stalling && !slices.Contains(match.ListStoringNodes(), node.ID)
+		isLagging := slowest != ""
+		if !isLagging && fastCount == len(match.Archives) && len(match.RetiringArchives) == 0 {
+			slowest = findStallingVoter(match.Archives, withheldPercents)
+		}
+		hasAlternative := slowest != "" && slices.ContainsFunc(p.archives, func(node cluster.NodeStatus) bool {
+			return p.isHealthy(node) && (isLagging || !node.Stalling) && !slices.Contains(match.ListStoringNodes(), node.ID)
 		})
 		if hasAlternative && !match.NeedsDecision() && (fastCount < nodeapi.Quorum || !isHandingOver[slowest]) {
 			slowVoters[match.Key()], isHandingOver[slowest] = slowest, true
 		}
 	}
 	return slowVoters
+}
+
+// findStallingVoter returns the worst of voters if every quorum has one that is in withheldPercents, or else "".
+func findStallingVoter(voters []string, withheldPercents map[string]int) (worst string) {
+	steadyCount := 0
+	for _, node := range voters {
+		if withheldPercents[node] == 0 {
+			steadyCount++
+		} else if withheldPercents[node] > withheldPercents[worst] {
+			worst = node
+		}
+	}
+	if steadyCount >= nodeapi.Quorum {
+		return ""
+	}
+	return worst
 }

@@ -59,6 +59,26 @@ func TestSelectSlowVoters(t *testing.T) {
 	}
 }
 
+func TestMatchesLeaveOneOfTwoStallingVotersOneAtATime(t *testing.T) {
+	for _, test := range []struct{ stallingNodes, downNodes, expected string }{
+		{"a", "", "map[]"}, {"ab", "", "map[m0:b]"}, {"ab", "c", "map[m1:b]"}, {"abd", "", "map[m0:b m1:d]"}, {"abcdef", "", "map[]"},
+	} {
+		p, _ := newSlowPlanner("", test.downNodes)
+		for index, node := range p.archives {
+			if strings.Contains(test.stallingNodes, node.ID) {
+				p.archives[index].Stalling, p.archives[index].Load.WithheldPercent = true, cluster.HandoverPercent+index
+			}
+		}
+		matches := make([]cluster.MatchRecord, 2)
+		for index, voters := range []string{"abc", "abd"} {
+			matches[index].Match, matches[index].Archives = fmt.Sprint("m", index), strings.Split(voters, "")
+		}
+		if actual := fmt.Sprint(p.selectSlowVoters(matches, nil)); actual != test.expected {
+			t.Errorf("the voters to replace are %s; expected %+v", actual, test)
+		}
+	}
+}
+
 func TestSlowReplacementsNeverReturnToANode(t *testing.T) {
 	p, _ := newSlowPlanner("", "") // each node has recovered before the next one becomes slow
 	set := cluster.ReplicaSet{Archives: []string{"a", "b", "c"}}
