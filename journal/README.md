@@ -117,6 +117,8 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [Archive under power loss on separate machines](archive-power-loss.md)
 - [Records that a disk has lost without a trace](lost-records.md)
 - [Slow origins and slow archive nodes](slow-saving.md)
+- [Hosts that withhold CPU time](stalling-hosts.md)
+- [A slow path between an encoder and its origin](slow-path-to-an-origin.md)
 - [A disk that another program has filled](full-disk.md)
 - [One procedure for every change of a recording](ledger-procedure.md)
 - [Match records are compressed in etcd](record-compression.md)

@@ -141,8 +141,8 @@ The logs of that run no longer exist. At 85.4 s, 26 relays were down and nothing
 | The same for 2.5 s | 14 | 0.2 to 1.6 s, 2 to 72 |
 
 Only the slow connection loses frames after a freeze as short as the observed one. Its frames are already late when they stop, and the publisher skips to a keyframe.
-So a slow tunnel between one encoder and its origin is the likely cause, but that is not proven. **It is not fixed.** The publisher does not move to its standby, because it cannot tell a slow
-path from a dip of its own uplink, where a move does harm ([encoder-uplinks.md](encoder-uplinks.md)).
+So a slow tunnel between one encoder and its origin is the likely cause, but that is not proven. The publisher now
+[tells a slow path from a dip of its own uplink](slow-path-to-an-origin.md), and moves to its standby.
 
 ## Coordinators' CPU
 
