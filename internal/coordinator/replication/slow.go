@@ -15,6 +15,17 @@ func (p *planner) listDownNodes() map[string]bool {
 	return isDown
 }
 
+// listStallingNodes returns the withheld percentage of each node that should give up work.
+func (p *planner) listStallingNodes() map[string]int {
+	withheldPercents := map[string]int{}
+	for _, node := range p.archives {
+		if node.Stalling && node.Load.WithheldPercent >= cluster.HandoverPercent {
+			withheldPercents[node.ID] = node.Load.WithheldPercent
+		}
+	}
+	return withheldPercents
+}
+
 // selectSlowVoters returns the voter to replace, for each of matches that should move now. A match whose saving
 // lags moves at once. The others still have a quorum, so a slow node hands over one of them at a time, as
 // does a stalling node that keeps up. All coordinators scan matches in the same order, so their writes
@@ -22,14 +33,7 @@ func (p *planner) listDownNodes() map[string]bool {
 func (p *planner) selectSlowVoters(
 	matches []cluster.MatchRecord, origins []cluster.NodeStatus,
 ) map[cluster.MatchKey]string {
-	linksByMatch := map[cluster.MatchKey]map[string]cluster.ArchiveLink{}
-	for _, origin := range origins {
-		for _, load := range origin.Load.Matches {
-			if load.Publishing && origin.SlowLagMillis == 0 { // other archive nodes do not help a slow origin
-				linksByMatch[load.Key] = origin.Load.ArchiveLinks
-			}
-		}
-	}
+	linksByMatch := indexArchiveLinks(origins)
 	isDown, isHandingOver := p.listDownNodes(), map[string]bool{}
 	for _, match := range matches {
 		// A move that waits for a node that is down must not stop the others.
@@ -39,13 +43,7 @@ func (p *planner) selectSlowVoters(
 			}
 		}
 	}
-	withheldPercents := map[string]int{}
-	for _, node := range p.archives {
-		if node.Stalling && node.Load.WithheldPercent >= cluster.HandoverPercent {
-			withheldPercents[node.ID] = node.Load.WithheldPercent
-		}
-	}
-	slowVoters := map[cluster.MatchKey]string{}
+	slowVoters, withheldPercents := map[cluster.MatchKey]string{}, p.listStallingNodes()
 	for _, match := range matches {
 		links, slowest, fastCount := linksByMatch[match.Key()], "", 0
 		for _, node := range match.Archives {
@@ -83,4 +81,17 @@ func findStallingVoter(voters []string, withheldPercents map[string]int) (worst 
 		return ""
 	}
 	return worst
+}
+
+// indexArchiveLinks returns the links of each match's publishing origin.
+func indexArchiveLinks(origins []cluster.NodeStatus) map[cluster.MatchKey]map[string]cluster.ArchiveLink {
+	linksByMatch := map[cluster.MatchKey]map[string]cluster.ArchiveLink{}
+	for _, origin := range origins {
+		for _, load := range origin.Load.Matches {
+			if load.Publishing && origin.SlowLagMillis == 0 { // other archive nodes do not help a slow origin
+				linksByMatch[load.Key] = origin.Load.ArchiveLinks
+			}
+		}
+	}
+	return linksByMatch
 }
