@@ -36,6 +36,16 @@ A relay at a utilization of 0.55 had handshakes waiting for 230 to 520 ms while 
 and then needed one or two more handshakes. Tickets now say so from 800 ms, or from 300 ms at a utilization of 0.8. A viewer who can stay on the connection of its request is served regardless.
 In `main_job` with 5,000 viewers, one slow core then still gave 65 fast viewers a full ticket, because placement had sent them to less busy relays. Its backlog said nothing about those, so such a ticket is no longer full either.
 
+That alone made `cpu_at_125` fail, whose crowd brings 200 joins per second to each core. A viewer who is admitted opens a standby, so those were 45% of the handshakes, and the queue grew to its limit.
+The Accept now delays the first standby by 15 to 60 times the handshakes' wait. The relay decides that, because the wait makes a joiner's own first round trip look distant.
+
+| `cpu_at_125`, one run each | Longest answer | The crowd's p99 first frame | Longest wait of a handshake |
+|---|---|---|---|
+| Standbys at once | 5.5 s | 9.4 s | 2.5 s |
+| Delayed | 1.9 s | 1.7 s | 1.2 s |
+
+The cost is that such a viewer needs a handshake if its relay fails in that time.
+
 ## `wide_tree`
 
 That scenario runs 128 nodes, 2,000 encoders and 7,500 viewers on one machine. These runs had 32 virtual cores:

@@ -54,6 +54,8 @@ type Accept struct {
 	Standby bool `json:"standby,omitempty"`
 	// TakesPadding is true if the server ignores a publisher's Padding.
 	TakesPadding bool `json:"takes_padding,omitempty"`
+	// StandbyDelayMillis postpones a viewer's first standby, while a crowd needs the relays' time for handshakes.
+	StandbyDelayMillis int `json:"standby_delay_ms,omitempty"`
 	// Encoder is set by origins on the internal listener.
 	Encoder *EncoderStatus `json:"encoder,omitempty"`
 }

@@ -51,6 +51,7 @@ type connection struct {
 	level           protocol.DeliveryLevel
 	lag             lagMeter
 	pingInterval    time.Duration
+	standbyDelay    time.Duration
 	// frameDeadline is transport.Never, except from a Deadline message until the chunk that follows it.
 	frameDeadline time.Duration
 
@@ -166,6 +167,7 @@ func (s *Session) receiveControl(now time.Duration, c *connection, data []byte) 
 	case *protocol.Accept:
 		c.accepted, c.state, c.pingedAt, c.needsWarmUp = true, message.State, now, message.Standby
 		c.ackInterval = time.Duration(message.AckIntervalMillis) * time.Millisecond
+		c.standbyDelay = time.Duration(message.StandbyDelayMillis) * time.Millisecond
 		c.addClockSample(now, message.ClientTime.Duration(), message.ServerTime.Duration())
 		if c == s.current {
 			s.announceConnection(now, c)

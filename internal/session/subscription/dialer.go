@@ -25,7 +25,7 @@ const (
 	// failurePenalty is how long a session does not return to a candidate voluntarily.
 	failurePenalty = 10 * time.Second
 
-	// A viewer's first standby is dialed at once. A later one waits for a random 1/8 to 8/8 of
+	// A viewer's first standby is dialed when its Accept says. A later one waits for a random 1/8 to 8/8 of
 	// standbyDelay, which keeps its handshake out of the storm that a failover causes. The delay
 	// doubles while standbys fail.
 	standbyDelay    = 9 * time.Second
@@ -252,7 +252,7 @@ func (s *Session) dialIfDue(now time.Duration) {
 	case !isSettled || len(s.spares) > 0 || !s.config.Timing.IsViewer:
 		s.standbyBackoff.dueAt = transport.Never
 	case !s.hasPlannedStandby:
-		s.standbyBackoff.dueAt, s.hasPlannedStandby = now, true
+		s.standbyBackoff.dueAt, s.hasPlannedStandby = now+min(s.current.standbyDelay, busyStandbyDelay), true
 	case s.standbyBackoff.dueAt == transport.Never:
 		s.standbyBackoff.dueAt = now + s.drawStandbyDelay()
 	}

@@ -36,6 +36,7 @@ func (e *Engine) convertListenerConfig(config *ListenerConfig) listener.Config {
 			}
 			accept.State, accept.Standby = s.sentState, s.standby != nil
 			accept.AckIntervalMillis = int(scheduler.InitialAckInterval.Milliseconds())
+			accept.StandbyDelayMillis = int(s.getStandbyDelay().Milliseconds())
 			return s, nil
 		},
 	}

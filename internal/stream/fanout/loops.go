@@ -16,12 +16,15 @@ const sessionsPerLoopStep = 16
 type loopPool struct {
 	loops []*loop
 	// New sessions go to the first activeCount loops. The others exist because a CPU quota can rise.
-	activeCount, idleLoopCount atomic.Int64
-	goroutines                 sync.WaitGroup
+	// usedCount is the highest activeCount so far.
+	activeCount, usedCount, idleLoopCount atomic.Int64
+	goroutines                            sync.WaitGroup
 }
 
 func (p *loopPool) setActiveCount(coreCount int) {
-	p.activeCount.Store(int64(min(coreCount, len(p.loops))))
+	count := int64(min(coreCount, len(p.loops)))
+	p.usedCount.Store(max(p.usedCount.Load(), count))
+	p.activeCount.Store(count)
 }
 
 // hasIdleCore reports whether other goroutines have a core, so that no loop needs to yield.

@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -16,6 +17,15 @@ const standbyTimeout = 30 * time.Second
 // peerAnnouncementDuration extends AnnouncePeer to viewers that connect with a ticket from just before it.
 const peerAnnouncementDuration = 10 * time.Second
 
+const (
+	// While handshakes wait for minCrowdDelay or more, a new viewer's standby waits for up to standbyDelayRatio times as long.
+	minCrowdDelay     = 50 * time.Millisecond
+	standbyDelayRatio = 60
+	maxStandbyDelay   = 36 * time.Second
+	// Beyond distantRoundTrip, a failover without a standby loses frames.
+	distantRoundTrip = 150 * time.Millisecond
+)
+
 var errPromiseRevoked = protocol.Errorf(protocol.CodeOverloaded, "this node no longer has room; try another")
 
 // paddingMessage is a WebSocket message of about three TCP segments.
@@ -28,6 +38,24 @@ type standby struct {
 	listener           *ListenerConfig
 	handshakeRoundTrip time.Duration
 	paddingBytes       int
+}
+
+// getStandbyDelay returns that of protocol.Accept. Standbys are half of a crowd's handshakes, and the other relays have the same crowd.
+func (s *session) getStandbyDelay() time.Duration {
+	handshakeDelay := s.engine.Listeners.GetHandshakeDelay()
+	if s.kind != Viewers || s.phase != phasePlaying || handshakeDelay < minCrowdDelay {
+		return 0
+	}
+	state, _ := s.socket.Control.ReadTransportState(s.engine.readClock()) // after an error, so does the write of Accept fail
+	return drawStandbyDelay(handshakeDelay, state.MinRoundTrip)
+}
+
+func drawStandbyDelay(handshakeDelay, roundTrip time.Duration) time.Duration {
+	if roundTrip > distantRoundTrip {
+		return 0
+	}
+	delay := min(standbyDelayRatio*handshakeDelay, maxStandbyDelay)
+	return delay - rand.N(delay*3/4)
 }
 
 // startStandby is the counterpart of subscribe for an authorized standby.

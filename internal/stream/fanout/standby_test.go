@@ -132,3 +132,12 @@ func TestAnnouncedPeerReachesCurrentAndJoiningViewers(t *testing.T) {
 	f.engine.AnnouncePeer()
 	readUntil[*protocol.PeerAvailable](current)
 }
+
+func TestCrowdDelaysOnlyTheStandbysOfNearViewers(t *testing.T) {
+	requireEqual(t, "delay of a distant viewer", drawStandbyDelay(time.Second, distantRoundTrip+1), 0)
+	for handshakeDelay, longest := range map[time.Duration]time.Duration{minCrowdDelay: 3 * time.Second, time.Minute: maxStandbyDelay} {
+		if delay := drawStandbyDelay(handshakeDelay, distantRoundTrip); delay < longest/4 || delay > longest {
+			t.Errorf("at a handshake delay of %v, the delay is %v; expected %v to %v", handshakeDelay, delay, longest/4, longest)
+		}
+	}
+}

@@ -220,7 +220,7 @@ func (s *Stream) requestJoinKeyframe(now time.Duration, after protocol.FrameID) 
 
 // notifyWatchers tells the loops that have sessions of the stream.
 func (s *Stream) notifyWatchers(change streamChange) {
-	for _, group := range s.groups {
+	for _, group := range s.groups[:s.engine.pool.usedCount.Load()] {
 		if !group.hasMembers.Load() {
 			continue
 		}

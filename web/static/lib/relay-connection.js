@@ -62,6 +62,7 @@ export class RelayConnection {
   consumedBytes = 0;
   consumedAt = 0;
   ackInterval = 0;
+  standbyDelay = 0;
   #ackedBytes = 0;
   #ackedAt = 0;
   #pingInterval = 0;

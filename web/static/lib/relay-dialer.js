@@ -226,7 +226,7 @@ export class RelayDialer {
       standby.dueAt = Infinity;
     } else if (!this.#hasPlannedStandby) {
       this.#hasPlannedStandby = true;
-      standby.dueAt = now;
+      standby.dueAt = now + Math.min(current.standbyDelay, BUSY_STANDBY_DELAY);
     } else if (standby.dueAt === Infinity) {
       const nearDelay = this.isRelayBusy ? BUSY_STANDBY_DELAY : STANDBY_DELAY;
       const initialDelay = current.isDistant ? DISTANT_STANDBY_DELAY : nearDelay;

@@ -303,6 +303,7 @@ export class Subscription {
   #receiveAccept(now, connection, accept) {
     Object.assign(connection, { accepted: true, state: accept.state ?? SourceState.HEALTHY, pingedAt: now, needsWarmUp: Boolean(accept.standby) });
     connection.ackInterval = (accept.ack_interval_ms ?? 0) * MILLISECOND;
+    connection.standbyDelay = (accept.standby_delay_ms ?? 0) * MILLISECOND;
     connection.clock.addSample(accept.client_time_us ?? 0, accept.server_time_us ?? 0, now);
     if (connection === this.#failover.current) this.#announceConnection(now, connection);
     // A joiner's standby is this late only behind a queue.
