@@ -11,6 +11,10 @@ reported that frames had stopped. The encoder changed origin, twice in 5 s. A vi
 That relay probably heard the new origin first, which lacks the frames from before the change. A root now subtracts the lateness of its own timer from the time
 without frames. In that run, the slow root had caused 11 changes of origin.
 
+**A new root just after a change of origin.** The simulation confirmed that guess: with a relay's pause up to 400 ms before the change, a viewer lost frames in 13 of 440 seeds.
+A root now holds a young first frame for up to 400 ms while the other origin may still send older ones, and 1,040 seeds lost none. The alternative was to resend 2 s of
+video at every move, which [slow uplinks](encoder-uplinks.md) cannot afford. If the former origin is dead, its frames stay lost to such a root.
+
 ## What is a stalling host
 
 | Signal | Outcome |
@@ -57,6 +61,5 @@ In the simulation, which has no cost of CPU and no coordinator, 401 seeds each w
 
 ## What remains
 
-- A relay that starts a match within 2 s after a change of origin can lack the frames from before it. A viewer that resumes there waits for a keyframe.
 - An origin that dies hands its matches to their standbys, stalling or not. They move on from there.
 - No run on machines with a real hypervisor's stolen time is recorded here.

@@ -40,7 +40,7 @@ func (l *link) HandleChunk(now time.Duration, chunk *protocol.Chunk) error {
 	u.status.IngressBytes += uint64(chunk.GetMessageSize())
 	frame, complete, err := l.assembler.Add(chunk)
 	if complete {
-		u.appendFrame(now, l, &frame)
+		u.receiveFrame(now, l, &frame)
 	}
 	return err
 }
@@ -61,6 +61,7 @@ func (l *link) HandleControl(now time.Duration, message protocol.Message) {
 	case *protocol.Pong:
 		l.recordPong(now, message.ClientTime)
 	case *protocol.End:
+		l.upstream.appendHeldFrames(now)
 		l.upstream.End(*message)
 	}
 }

@@ -108,6 +108,7 @@ type Upstream struct {
 
 	status      Status
 	cursor      protocol.Cursor
+	merge       startMerge
 	configEpoch uint32
 	syncedAt    time.Duration // until hasSynced, the subscription's start or its first chunk
 	caughtUpAt  time.Duration // syncedAt without regard to skipped frames
@@ -271,6 +272,7 @@ func (u *Upstream) update(now time.Duration) {
 		return
 	}
 	u.discountStall(now)
+	u.releaseHeldFrames(now)
 	u.updateSyncedTime(now)
 	slack := reconnectRoundTrips * min(u.minRTT, protocol.HeartbeatInterval)
 	if !u.hasSynced { // the round trip is unknown, and the source may be in a distant site

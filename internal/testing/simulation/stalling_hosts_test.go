@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -49,4 +50,35 @@ func TestStallingHostCostsNoFrame(t *testing.T) {
 			})
 		})
 	}
+}
+
+// runMoveDuringRelayFault makes the encoder change origin while a viewer has yet to notice that its relay has stopped.
+// Most relays do not have the match, so some must start it from two origins, which each have a part of the last 2 s.
+func runMoveDuringRelayFault(seed uint64, logf func(string, ...any)) *world {
+	w := newWorld(seed)
+	w.hasIsolatedFaults, w.viewerCount, w.weakViewerCount, w.logf = false, 2, 0, logf
+	w.relayIDs, w.falseDeathProbability = listNodeIDs("relay", 12), 0
+	w.startCluster()
+	w.runUntil(warmupPeriod + w.drawDuration(0, 2*time.Second))
+	w.faults = append(w.faults, faultInterval{w.now, w.now + finalPeriod})
+	v := w.viewers[slices.IndexFunc(w.viewers, func(v *viewer) bool { return !v.isMarginal })]
+	w.processes[v.relayID].paused = true
+	w.runUntil(w.now + w.drawDuration(0, 400*time.Millisecond))
+	origin := w.origins[w.encoders[w.getAssignment().Epoch].activeOrigin]
+	origin.runAction(origin.match.Drain)
+	w.runUntil(w.now + finalPeriod)
+	v.checkCompleteness(0)
+	return w
+}
+
+func TestChangeOfOriginDuringARelayFailoverCostsNoFrame(t *testing.T) {
+	if *singleSeed >= 0 {
+		t.Log(runMoveDuringRelayFault(uint64(*singleSeed), t.Logf).violations)
+		return
+	}
+	runSeeds(20+getSeedCount()/20, func(seed uint64) {
+		if w := runMoveDuringRelayFault(seed, nil); len(w.violations) > 0 {
+			t.Errorf("seed %d: %v", seed, w.violations)
+		}
+	})
 }
