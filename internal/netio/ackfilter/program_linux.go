@@ -1,6 +1,8 @@
 package ackfilter
 
 import (
+	"fmt"
+	"net"
 	"slices"
 	"time"
 	"unsafe"
@@ -25,38 +27,32 @@ const (
 
 // hook is a kind of attachment.
 type hook struct {
-	name                   string
-	programType            ebpf.ProgramType
-	attachType             ebpf.AttachType
-	flags                  uint32
-	loadBytes              asm.BuiltinFunc
+	name        string
+	programType ebpf.ProgramType
+	attachType  ebpf.AttachType
+	flags       uint32
+	// dataOffset is that of the field data in the program's context, which data_end follows.
+	dataOffset             int16
 	passResult, dropResult int32
 }
 
 var (
-	// The results are XDP_PASS and XDP_DROP.
-	xdpHook = hook{"xdp", ebpf.XDP, ebpf.AttachXDP, unix.BPF_F_XDP_HAS_FRAGS, asm.FnXdpLoadBytes, 2, 1}
-	// They are TCX_NEXT, which runs the device's other programs, and TCX_DROP.
-	tcHook = hook{"tc", ebpf.SchedCLS, ebpf.AttachTCXIngress, 0, asm.FnSkbLoadBytes, -1, 2}
+	// The context is a struct xdp_md, and the results are XDP_PASS and XDP_DROP.
+	xdpHook = hook{"xdp", ebpf.XDP, ebpf.AttachXDP, unix.BPF_F_XDP_HAS_FRAGS, 0, 2, 1}
+	// They are a struct __sk_buff, TCX_NEXT, which runs the device's other programs, and TCX_DROP.
+	tcHook = hook{"tc", ebpf.SchedCLS, ebpf.AttachTCXIngress, 0, 76, -1, 2}
 )
 
-// These are offsets on the program's stack.
-const (
-	stackAddresses   = -32
-	stackTCP         = stackAddresses - tcpSize
-	stackOptions     = stackTCP - 4
-	stackBucketIndex = stackOptions - 4
-	// stackIP holds the first 10 bytes of the IP header, and follows the EtherType.
-	stackIP        = stackBucketIndex - 12
-	stackEtherType = stackIP - 2
-)
+// These are offsets in the TCP header.
+const ackOffset, flagsOffset, windowOffset = 8, 12, 14
 
 // These registers survive calls.
 const (
-	contextRegister = asm.R6
-	// tcpOffsetRegister is the TCP header's offset in the packet, and tcpLengthRegister the size of that and its data.
-	tcpOffsetRegister, tcpLengthRegister = asm.R7, asm.R8
-	flowRegister                         = asm.R9
+	// headerRegister points to the packet's start, and then to its TCP header. endRegister follows its contiguous part.
+	headerRegister, endRegister = asm.R6, asm.R7
+	// tcpLengthRegister is the size of the TCP header and its data.
+	tcpLengthRegister = asm.R8
+	flowRegister      = asm.R9
 )
 
 const (
@@ -73,35 +69,33 @@ const (
 type code = asm.Instructions
 
 // buildProgram returns the filter. Its parts leave by the label "drop", by "pass", which changes no flow, or by
-// one of buildRecording.
+// one of buildRecording. It reads the packet in place, and its pointers have only constant offsets, because
+// the verifier allows no others without CAP_PERFMON.
 func buildProgram(h hook, tableDescriptor, hashShift int, readClock asm.Instruction) code {
-	// Without CAP_PERFMON, the verifier does not count the output of a call as initialized.
-	start := code{asm.Mov.Reg(contextRegister, asm.R1), asm.Mov.Imm(asm.R1, 0)}
-	for offset := int16(stackEtherType &^ 7); offset < 0; offset += 8 {
-		start = append(start, asm.StoreMem(asm.RFP, offset, asm.R1, asm.DWord))
-	}
 	return slices.Concat(
-		start, buildParser(h), buildLookup(tableDescriptor, hashShift), buildLossCheck(h, readClock), buildDecision(),
+		code{asm.LoadMem(headerRegister, asm.R1, h.dataOffset, asm.Word), asm.LoadMem(endRegister, asm.R1, h.dataOffset+4, asm.Word)},
+		requireBytes(ethernetSize, "pass"), loadNumber(asm.R1, ethernetSize-2, asm.Half),
+		code{asm.JEq.Imm(asm.R1, unix.ETH_P_IPV6, "ipv6"), asm.JNE.Imm(asm.R1, unix.ETH_P_IP, "pass")},
+		buildIPv4Parser(), buildLookup(tableDescriptor, hashShift, 2*net.IPv4len),
+		addLabel("ipv6", buildIPv6Parser()), buildLookup(tableDescriptor, hashShift, 2*net.IPv6len),
+		buildLossCheck(readClock), buildDecision(),
 		code{asm.Mov.Imm(asm.R0, h.dropResult).WithSymbol("drop"), asm.Return()},
 		buildRecording(),
 		code{asm.Mov.Imm(asm.R0, h.passResult).WithSymbol("pass"), asm.Return()},
 	)
 }
 
-// copyPacket copies size bytes at the packet's offset R2 to the stack. It passes a packet that is too short.
-func copyPacket(h hook, stackOffset, size int32) code {
-	return code{
-		asm.Mov.Reg(asm.R1, contextRegister), asm.Mov.Reg(asm.R3, asm.RFP), asm.Add.Imm(asm.R3, stackOffset),
-		asm.Mov.Imm(asm.R4, size), h.loadBytes.Call(), asm.JNE.Imm(asm.R0, 0, "pass"),
-	}
+// requireBytes jumps to label unless size contiguous bytes follow headerRegister.
+func requireBytes(size int32, label string) code {
+	return code{asm.Mov.Reg(asm.R1, headerRegister), asm.Add.Imm(asm.R1, size), asm.JGT.Reg(asm.R1, endRegister, label)}
 }
 
-// loadNumber loads a number in network byte order from the stack.
-func loadNumber(register asm.Register, stackOffset int16, size asm.Size) code {
+// loadNumber loads a number in network byte order at an offset from headerRegister.
+func loadNumber(register asm.Register, offset int16, size asm.Size) code {
 	if size == asm.Byte {
-		return code{asm.LoadMem(register, asm.RFP, stackOffset, size)}
+		return code{asm.LoadMem(register, headerRegister, offset, size)}
 	}
-	return code{asm.LoadMem(register, asm.RFP, stackOffset, size), asm.HostTo(asm.BE, register, size)}
+	return code{asm.LoadMem(register, headerRegister, offset, size), asm.HostTo(asm.BE, register, size)}
 }
 
 func loadField(register asm.Register, field uintptr) asm.Instruction {
@@ -117,80 +111,83 @@ func addLabel(label string, instructions code) code {
 	return instructions
 }
 
-// buildParser copies the addresses and the TCP header to the stack. It passes VLAN tags, IP options, extension
-// headers and fragments.
-func buildParser(h hook) code {
+// buildIPv4Parser advances to the TCP header and sets tcpLengthRegister. It passes IP options and fragments.
+func buildIPv4Parser() code {
 	const ipv4WithoutOptions, fragmentBits = 0x45, 0x3fff
 	return slices.Concat(
-		code{asm.Mov.Imm(asm.R2, ethernetSize-2)}, copyPacket(h, stackEtherType, 12),
-		loadNumber(asm.R1, stackEtherType, asm.Half),
-		code{asm.JEq.Imm(asm.R1, unix.ETH_P_IPV6, "ipv6"), asm.JNE.Imm(asm.R1, unix.ETH_P_IP, "pass")},
-
-		loadNumber(asm.R1, stackIP, asm.Byte), code{asm.JNE.Imm(asm.R1, ipv4WithoutOptions, "pass")},
-		loadNumber(asm.R1, stackIP+9, asm.Byte), code{asm.JNE.Imm(asm.R1, unix.IPPROTO_TCP, "pass")},
-		loadNumber(asm.R1, stackIP+6, asm.Half), code{asm.JSet.Imm(asm.R1, fragmentBits, "pass")},
-		loadNumber(tcpLengthRegister, stackIP+2, asm.Half),
-		code{
-			asm.Sub.Imm(tcpLengthRegister, ipv4Size), asm.Mov.Imm(tcpOffsetRegister, ethernetSize+ipv4Size),
-			asm.Mov.Imm(asm.R2, ethernetSize+12),
-		},
-		copyPacket(h, stackAddresses, 8), code{asm.Ja.Label("tcp")},
-
-		addLabel("ipv6", loadNumber(asm.R1, stackIP+6, asm.Byte)), code{asm.JNE.Imm(asm.R1, unix.IPPROTO_TCP, "pass")},
-		loadNumber(tcpLengthRegister, stackIP+4, asm.Half),
-		code{asm.Mov.Imm(tcpOffsetRegister, ethernetSize+ipv6Size), asm.Mov.Imm(asm.R2, ethernetSize+8)},
-		copyPacket(h, stackAddresses, 32),
-
-		code{asm.Mov.Reg(asm.R2, tcpOffsetRegister).WithSymbol("tcp")}, copyPacket(h, stackTCP, tcpSize),
-		loadNumber(asm.R1, stackTCP+12, asm.Half), code{asm.And.Imm(asm.R1, ackFlag), asm.JEq.Imm(asm.R1, 0, "pass")},
+		requireBytes(ethernetSize+ipv4Size+tcpSize, "pass"),
+		loadNumber(asm.R1, ethernetSize, asm.Byte), code{asm.JNE.Imm(asm.R1, ipv4WithoutOptions, "pass")},
+		loadNumber(asm.R1, ethernetSize+9, asm.Byte), code{asm.JNE.Imm(asm.R1, unix.IPPROTO_TCP, "pass")},
+		loadNumber(asm.R1, ethernetSize+6, asm.Half), code{asm.JSet.Imm(asm.R1, fragmentBits, "pass")},
+		loadNumber(tcpLengthRegister, ethernetSize+2, asm.Half),
+		code{asm.Sub.Imm(tcpLengthRegister, ipv4Size), asm.Add.Imm(headerRegister, ethernetSize+ipv4Size)},
 	)
 }
 
-// buildLookup sets flowRegister, or passes a packet of no flow.
-func buildLookup(tableDescriptor, hashShift int) code {
+// buildIPv6Parser is the counterpart of buildIPv4Parser. It passes extension headers.
+func buildIPv6Parser() code {
+	return slices.Concat(
+		requireBytes(ethernetSize+ipv6Size+tcpSize, "pass"),
+		loadNumber(asm.R1, ethernetSize+6, asm.Byte), code{asm.JNE.Imm(asm.R1, unix.IPPROTO_TCP, "pass")},
+		loadNumber(tcpLengthRegister, ethernetSize+4, asm.Half), code{asm.Add.Imm(headerRegister, ethernetSize+ipv6Size)},
+	)
+}
+
+// buildLookup sets flowRegister and continues at "flow", or passes a packet of no flow. Both addresses
+// are in the addressesSize bytes before the TCP header.
+func buildLookup(tableDescriptor, hashShift int, addressesSize int16) code {
+	const stackBucketIndex = -8
+	loadAddresses := func(register asm.Register, offset int16) asm.Instruction {
+		if offset >= addressesSize {
+			return asm.Mov.Imm(register, 0)
+		}
+		return asm.LoadMem(register, headerRegister, offset-addressesSize, asm.DWord)
+	}
 	compareKey := func(mismatchLabel string) code {
 		comparison := code{
-			asm.LoadMem(asm.R1, asm.RFP, stackTCP, asm.Word), loadField(asm.R2, portsField), asm.JNE.Reg(asm.R1, asm.R2, mismatchLabel),
+			asm.LoadMem(asm.R1, headerRegister, 0, asm.Word), loadField(asm.R2, portsField), asm.JNE.Reg(asm.R1, asm.R2, mismatchLabel),
 		}
 		for offset := int16(0); offset < int16(len(Flow{}.addresses)); offset += 8 {
-			comparison = append(comparison, asm.LoadMem(asm.R1, asm.RFP, stackAddresses+offset, asm.DWord),
+			comparison = append(comparison, loadAddresses(asm.R1, offset),
 				asm.LoadMem(asm.R2, flowRegister, offset, asm.DWord), asm.JNE.Reg(asm.R1, asm.R2, mismatchLabel))
 		}
-		return comparison
+		return append(comparison, asm.Ja.Label("flow"))
 	}
+	secondFlowLabel := fmt.Sprint("second_flow_", addressesSize)
 	return slices.Concat(
+		loadNumber(asm.R1, flagsOffset, asm.Half),
 		code{
+			asm.And.Imm(asm.R1, ackFlag), asm.JEq.Imm(asm.R1, 0, "pass"),
 			asm.LoadImm(asm.R3, hashMultiplier, asm.DWord),
-			asm.LoadMem(asm.R1, asm.RFP, stackAddresses, asm.DWord), asm.Mul.Reg(asm.R1, asm.R3),
-			asm.LoadMem(asm.R2, asm.RFP, stackAddresses+8, asm.DWord), asm.Add.Reg(asm.R1, asm.R2), asm.Mul.Reg(asm.R1, asm.R3),
-			asm.LoadMem(asm.R2, asm.RFP, stackTCP, asm.Word), asm.JEq.Imm(asm.R2, 0, "pass"), // the ports of a free entry
+			loadAddresses(asm.R1, 0), asm.Mul.Reg(asm.R1, asm.R3),
+			loadAddresses(asm.R2, 8), asm.Add.Reg(asm.R1, asm.R2), asm.Mul.Reg(asm.R1, asm.R3),
+			asm.LoadMem(asm.R2, headerRegister, 0, asm.Word), asm.JEq.Imm(asm.R2, 0, "pass"), // the ports of a free entry
 			asm.Add.Reg(asm.R1, asm.R2), asm.Mul.Reg(asm.R1, asm.R3),
 			asm.RSh.Imm(asm.R1, int32(hashShift)), asm.StoreMem(asm.RFP, stackBucketIndex, asm.R1, asm.Word),
 			asm.LoadMapPtr(asm.R1, tableDescriptor), asm.Mov.Reg(asm.R2, asm.RFP), asm.Add.Imm(asm.R2, stackBucketIndex),
 			asm.FnMapLookupElem.Call(), asm.JEq.Imm(asm.R0, 0, "pass"), asm.Mov.Reg(flowRegister, asm.R0),
 		},
-		compareKey("second_flow"), code{asm.Ja.Label("flow")},
-		code{asm.Add.Imm(flowRegister, int32(unsafe.Sizeof(Flow{}))).WithSymbol("second_flow")}, compareKey("pass"),
+		compareKey(secondFlowLabel),
+		code{asm.Add.Imm(flowRegister, int32(unsafe.Sizeof(Flow{}))).WithSymbol(secondFlowLabel)}, compareKey("pass"),
 	)
 }
 
 // buildLossCheck disarms the flow at a sign of loss, and records an acknowledgement that does not advance or
 // has data. It leaves the time in R0, and the acknowledgement number in R5.
-func buildLossCheck(h hook, readClock asm.Instruction) code {
+func buildLossCheck(readClock asm.Instruction) code {
 	return slices.Concat(
-		addLabel("flow", loadNumber(asm.R1, stackTCP+12, asm.Half)),
+		addLabel("flow", loadNumber(asm.R1, flagsOffset, asm.Half)),
 		code{
 			asm.JSet.Imm(asm.R1, ecnFlags, "disarm"),
 			asm.RSh.Imm(asm.R1, 12), asm.LSh.Imm(asm.R1, 2), asm.Sub.Reg(tcpLengthRegister, asm.R1), // now the size of the data
 			asm.JEq.Imm(asm.R1, tcpSize, "has_no_sack"), asm.JNE.Imm(asm.R1, tcpSize+timestampsSize, "disarm"),
-			asm.Mov.Reg(asm.R2, tcpOffsetRegister), asm.Add.Imm(asm.R2, tcpSize),
 		},
-		copyPacket(h, stackOptions, 4), loadNumber(asm.R1, stackOptions, asm.Word),
+		requireBytes(tcpSize+4, "disarm"), loadNumber(asm.R1, tcpSize, asm.Word),
 		code{
 			asm.JNE.Imm32(asm.R1, timestampsPrefix, "disarm"),
 			readClock.WithSymbol("has_no_sack"), asm.RSh.Imm(asm.R0, tickShift),
 		},
-		loadNumber(asm.R5, stackTCP+8, asm.Word),
+		loadNumber(asm.R5, ackOffset, asm.Word),
 		code{
 			loadField(asm.R1, lastAckField), asm.Sub.Reg32(asm.R1, asm.R5), asm.JSGE.Imm32(asm.R1, 0, "record"),
 			// After a timeout the window is one segment. A time in the future disarms the flow too.
@@ -199,7 +196,7 @@ func buildLossCheck(h hook, readClock asm.Instruction) code {
 			asm.JGE.Imm32(asm.R1, minTimeoutTicks+maxClockLagTicks, "timeout"),
 			asm.JNE.Imm(tcpLengthRegister, 0, "progress"),
 		},
-		loadNumber(asm.R1, stackTCP+12, asm.Half), code{asm.And.Imm(asm.R1, allFlags), asm.JNE.Imm(asm.R1, ackFlag, "progress")},
+		loadNumber(asm.R1, flagsOffset, asm.Half), code{asm.And.Imm(asm.R1, allFlags), asm.JNE.Imm(asm.R1, ackFlag, "progress")},
 	)
 }
 
@@ -215,7 +212,7 @@ func buildDecision() code {
 			loadField(asm.R2, passedAckField), asm.Mov.Reg32(asm.R1, asm.R5), asm.Sub.Reg32(asm.R1, asm.R2),
 			asm.JGE.Reg32(asm.R1, asm.R3, "progress"),
 		},
-		loadNumber(asm.R1, stackTCP+14, asm.Half),
+		loadNumber(asm.R1, windowOffset, asm.Half),
 		code{
 			loadField(asm.R2, passedWindowField), asm.And.Imm(asm.R2, hasAckFlag-1), asm.RSh.Imm(asm.R2, 1),
 			asm.JLE.Reg(asm.R1, asm.R2, "progress"),
@@ -238,11 +235,11 @@ func buildRecording() code {
 			storeField(progressTimeField, asm.R0).WithSymbol("progress"), asm.Ja.Label("record"),
 		},
 		code{asm.StoreImm(flowRegister, int16(limitsField), 0, asm.Word).WithSymbol("disarm")},
-		addLabel("record", loadNumber(asm.R1, stackTCP+8, asm.Word)),
+		addLabel("record", loadNumber(asm.R1, ackOffset, asm.Word)),
 		code{
 			storeField(lastAckField, asm.R1), storeField(passedAckField, asm.R1),
 			asm.StoreImm(flowRegister, int16(firstDropTimeField), 0, asm.Word),
 		},
-		loadNumber(asm.R1, stackTCP+14, asm.Half), code{asm.Or.Imm(asm.R1, hasAckFlag), storeField(passedWindowField, asm.R1)},
+		loadNumber(asm.R1, windowOffset, asm.Half), code{asm.Or.Imm(asm.R1, hasAckFlag), storeField(passedWindowField, asm.R1)},
 	)
 }
