@@ -135,6 +135,39 @@ func TestAcknowledgementPassesAfterTheHold(t *testing.T) {
 	})
 }
 
+func TestSilenceIsATimeoutOnlyBeyondTheRoundTrip(t *testing.T) {
+	runVariants(t, func(f *fixture) {
+		// A longer round trip counts as the largest that the limits hold.
+		for roundTripTicks, countedTicks := range map[time.Duration]int32{0: 0, 150: 150, 1000: 255} {
+			for _, isTimeout := range []bool{false, true} {
+				f.restartWrite()
+				f.flow.Arm(Limits{StrideBytes: strideBytes, MaxHold: testHoldTicks << tickShift, MinRoundTrip: roundTripTicks << tickShift})
+				if f.flow.progressTime.Store(uint32(testTime - minTimeoutTicks - countedTicks)); !isTimeout {
+					f.flow.progressTime.Add(1)
+				}
+				f.expectAck(1000, !isTimeout)
+				testenv.RequireEqual(f.t, "IsArmed", f.flow.IsArmed(), !isTimeout)
+			}
+		}
+	})
+}
+
+func TestTruncatedHeadersPass(t *testing.T) {
+	runVariants(t, func(f *fixture) {
+		ack := f.ack
+		ack.ackedBytes = 1000
+		// The kernel runs a program only on a whole IP header, and the program reads four bytes of options.
+		start := ethernetSize + ipv4Size
+		if ack.peer.Addr().Is6() {
+			start = ethernetSize + ipv6Size
+		}
+		for size := start; size < start+tcpSize+min(len(ack.options), 4); size++ {
+			f.restartWrite()
+			testenv.RequireEqual(f.t, fmt.Sprintf("the first %d bytes are dropped", size), f.isDropped(ack.encode()[:size]), false)
+		}
+	})
+}
+
 func TestInformativePacketsPassAndSignsOfLossDisarm(t *testing.T) {
 	runVariants(t, func(f *fixture) {
 		for name, test := range map[string]struct {

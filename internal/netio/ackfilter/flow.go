@@ -14,6 +14,7 @@ package ackfilter
 
 import (
 	"encoding/binary"
+	"math"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -28,8 +29,10 @@ const (
 	// maxSegmentSize covers the last segment of a write, whose acknowledgement the receiver may delay.
 	maxSegmentSize = 1460
 	// maxOutstandingBytes bounds the stride, and how far a plausible acknowledgement is from the end of the writes.
-	maxOutstandingBytes = 1<<(32-holdBitCount) - 1
-	holdBitCount        = 8
+	maxOutstandingBytes = 1<<24 - 1
+	// From its lowest bit, Flow.limits has a byte for the hold in ticks, one for the least round trip
+	// in ticks, and the stride in units of 2^strideUnitShift bytes.
+	roundTripShift, strideShift, strideUnitShift = 8, 16, 8
 	// hasAckFlag is set in Flow.passedWindow.
 	hasAckFlag = 1 << 16
 )
@@ -63,7 +66,7 @@ type Flow struct {
 	addresses [32]byte
 	// ports is 0 in a free entry.
 	ports atomic.Uint32
-	// limits is the stride above the hold in ticks, and 0 while the flow is disarmed.
+	// limits holds the Limits, and is 0 while the flow is disarmed.
 	limits atomic.Uint32
 	// writeEnd is the sequence number that follows the written bytes.
 	writeEnd atomic.Uint32
@@ -122,12 +125,16 @@ type Limits struct {
 	StrideBytes int
 	// MaxHold must not exceed the smoothed round trip, because TCP probes for a loss after two.
 	MaxHold time.Duration
+	// MinRoundTrip is part of every retransmission timeout, so a silence of that much more is still none.
+	MinRoundTrip time.Duration
 }
 
 // Arm starts the filtering, or changes its limits. SetWriteEnd must have been called for the latest write.
 func (f *Flow) Arm(limits Limits) {
 	holdTicks := uint32(min(limits.MaxHold, maxHold) >> tickShift)
-	f.limits.Store(uint32(min(limits.StrideBytes, maxOutstandingBytes))<<holdBitCount | holdTicks)
+	roundTripTicks := uint32(min(limits.MinRoundTrip>>tickShift, math.MaxUint8))
+	strideUnits := uint32(min(limits.StrideBytes, maxOutstandingBytes) >> strideUnitShift)
+	f.limits.Store(strideUnits<<strideShift | roundTripTicks<<roundTripShift | holdTicks)
 }
 
 // Disarm passes all of the flow's packets.

@@ -2,6 +2,7 @@ package ackfilter
 
 import (
 	"fmt"
+	"math"
 	"net"
 	"slices"
 	"time"
@@ -13,7 +14,7 @@ import (
 )
 
 const (
-	// minTimeoutTicks is just below TCP's least retransmission timeout of 200 ms.
+	// minTimeoutTicks is just below the 200 ms that TCP's retransmission timeout adds to the round trip.
 	minTimeoutTicks = int32(190 * time.Millisecond >> tickShift)
 	// maxClockLagTicks covers the resolution of the program's coarse clock.
 	maxClockLagTicks = 16
@@ -191,9 +192,10 @@ func buildLossCheck(readClock asm.Instruction) code {
 		code{
 			loadField(asm.R1, lastAckField), asm.Sub.Reg32(asm.R1, asm.R5), asm.JSGE.Imm32(asm.R1, 0, "record"),
 			// After a timeout the window is one segment. A time in the future disarms the flow too.
-			loadField(asm.R2, progressTimeField),
+			loadField(asm.R3, limitsField), asm.RSh.Imm(asm.R3, roundTripShift), asm.And.Imm(asm.R3, math.MaxUint8),
+			asm.Add.Imm(asm.R3, minTimeoutTicks+maxClockLagTicks), loadField(asm.R2, progressTimeField),
 			asm.Mov.Reg32(asm.R1, asm.R0), asm.Sub.Reg32(asm.R1, asm.R2), asm.Add.Imm32(asm.R1, maxClockLagTicks),
-			asm.JGE.Imm32(asm.R1, minTimeoutTicks+maxClockLagTicks, "timeout"),
+			asm.JGE.Reg32(asm.R1, asm.R3, "timeout"),
 			asm.JNE.Imm(tcpLengthRegister, 0, "progress"),
 		},
 		loadNumber(asm.R1, flagsOffset, asm.Half), code{asm.And.Imm(asm.R1, allFlags), asm.JNE.Imm(asm.R1, ackFlag, "progress")},
@@ -208,7 +210,8 @@ func buildDecision() code {
 			loadField(asm.R1, writeEndField), asm.Sub.Reg32(asm.R1, asm.R5),
 			asm.JLE.Imm32(asm.R1, maxSegmentSize, "progress"), asm.JGT.Imm32(asm.R1, maxOutstandingBytes, "progress"),
 
-			loadField(limitsRegister, limitsField), asm.Mov.Reg(asm.R3, limitsRegister), asm.RSh.Imm(asm.R3, holdBitCount),
+			loadField(limitsRegister, limitsField), asm.Mov.Reg(asm.R3, limitsRegister),
+			asm.RSh.Imm(asm.R3, strideShift), asm.LSh.Imm(asm.R3, strideUnitShift),
 			loadField(asm.R2, passedAckField), asm.Mov.Reg32(asm.R1, asm.R5), asm.Sub.Reg32(asm.R1, asm.R2),
 			asm.JGE.Reg32(asm.R1, asm.R3, "progress"),
 		},
@@ -220,7 +223,7 @@ func buildDecision() code {
 			loadField(asm.R2, firstDropTimeField), asm.JNE.Imm(asm.R2, 0, "has_dropped"),
 			asm.Mov.Reg32(asm.R2, asm.R0), storeField(firstDropTimeField, asm.R2),
 			asm.Mov.Reg32(asm.R1, asm.R0).WithSymbol("has_dropped"), asm.Sub.Reg32(asm.R1, asm.R2),
-			asm.And.Imm(limitsRegister, 1<<holdBitCount-1), asm.JGE.Reg32(asm.R1, limitsRegister, "progress"),
+			asm.And.Imm(limitsRegister, math.MaxUint8), asm.JGE.Reg32(asm.R1, limitsRegister, "progress"),
 			storeField(lastAckField, asm.R5),
 		},
 	)

@@ -84,7 +84,7 @@ func (s *Socket) UpdateAckFilter(now time.Duration) (isArmed bool) {
 		flow.Disarm()
 		return false
 	}
-	flow.Arm(ackfilter.Limits{StrideBytes: s.tcp.sendWindowBytes / 2, MaxHold: s.tcp.RoundTrip})
+	flow.Arm(ackfilter.Limits{StrideBytes: s.tcp.sendWindowBytes / 2, MaxHold: s.tcp.RoundTrip, MinRoundTrip: s.tcp.MinRoundTrip})
 	return true
 }
 
