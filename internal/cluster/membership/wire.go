@@ -27,7 +27,7 @@ const (
 	MatchesPath   = "/internal/v1/matches"
 )
 
-// StartedParameter, in GET MatchesPath/{match}, says that the caller knows that the match has started.
+// StartedParameter of GET MatchesPath/{match} says that the caller knows that the match has started.
 const StartedParameter = "started"
 
 // Version identifies a state of one registry. Revisions are comparable only
