@@ -26,6 +26,22 @@ unnecessary: after ten minutes, only those viewers are forgotten that seem to ha
 
 **Cost.** Viewers that vanish with their relay count against a decrease until that relay reports again, or as many others have joined.
 
-**Still open.** Reports have only counts, so a new viewer cannot be told from one that has moved. Counting both would keep a real
+## New viewers
+
+Reports had only counts, so a new viewer could not be told from one that had moved. Counting both would keep a real
 majority from lowering the bitrate after every relay crash, as in [BP45](bp45-moved-viewers-counted-twice.md).
-`TestKnownBugBP8NewViewersAreTakenForThoseOfASilentRelay` shows it.
+
+**Fix.** A relay also reports how many of its viewers came without a cursor. Those have not moved, so the audience is at least their number plus the
+silent relays' viewers.
+
+**Test.** `TestNewViewersAreNotTakenForThoseOfASilentRelay` has the former expected failure's history, with the new count. It was not run on real processes.
+
+**Cost.** After a crash, new viewers gradually replace those that moved, and the dead relay's then count again. A decrease needs a larger majority until
+that relay restarts, for ten minutes at most.
+
+**Still open.** These pairs of histories give an origin the same reports:
+
+- A silent relay still has its viewers, or they left when it died. Keeping them for good would disable the bitrate control, so the ten minutes remain.
+  `TestKnownBugBP8ViewersOfASilentRelayAreForgottenAfterTenMinutes` shows it.
+- A viewer with a cursor came from the silent relay, or is a new one that has reconnected.
+- A relay that an origin has never heard has viewers, or does not exist.

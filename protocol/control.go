@@ -252,6 +252,8 @@ type Audience struct {
 	AgeMillis       int `json:"age_ms"`
 	ViewerCount     int `json:"viewers"`
 	StrugglingCount int `json:"struggling"`
+	// JoinedCount of the viewers came without a cursor, and so have not moved from another relay.
+	JoinedCount int `json:"joined,omitempty"`
 	// StrugglingRateKbps is the mean measured link rate of the struggling viewers.
 	StrugglingRateKbps int `json:"struggling_rate_kbps,omitempty"`
 }

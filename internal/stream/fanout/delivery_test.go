@@ -57,6 +57,20 @@ func TestDeliveryStartsAtTheCursorTheKeyframeOrTheOldestFrame(t *testing.T) {
 	})
 }
 
+func TestAudienceTellsJoinersFromResumedViewers(t *testing.T) {
+	runVariants(t, Config{}, func(t *testing.T, f *fixture) {
+		f.appendFrame(protocol.Keyframe, 500)
+		joiner := f.subscribe(Viewers, protocol.Subscribe{})
+		joiner.expectFrames(1, 1)
+		resumed := f.subscribe(Viewers, protocol.Subscribe{Cursor: joiner.cursor})
+		for _, c := range []*testClient{joiner, joiner, resumed, resumed} {
+			c.exchangePing()
+		}
+		audience := f.stream.Audience()
+		requireEqual(t, "viewers and joiners", [2]int{audience.ViewerCount, audience.JoinedCount}, [2]int{2, 1})
+	})
+}
+
 func TestPausedViewerGetsNoFramesAndIsNotInTheAudience(t *testing.T) {
 	runVariants(t, Config{}, func(t *testing.T, f *fixture) {
 		c := f.subscribe(Viewers, protocol.Subscribe{Paused: true})

@@ -82,8 +82,10 @@ type session struct {
 	inputLimiter        rate.Limiter
 	nextKeyframeRequest time.Duration
 	// drops, audience, reservation and uplink are the session's part of the engine's totals.
-	drops       scheduler.DropCounts
-	audience    audienceShare
+	drops    scheduler.DropCounts
+	audience audienceShare
+	// hasResumed is true for a viewer that came with a cursor, or paused, as one does that has another relay.
+	hasResumed  bool
 	reservation overload.Reservation
 	// reservedRate is the last rate given to the controller.
 	reservedRate int64
@@ -125,11 +127,11 @@ func (s *session) subscribe(now time.Duration, config *ListenerConfig, request *
 		Audio: s.takesAudio, Events: slices.Contains(request.Tracks, protocol.TrackEvents), HandshakeRoundTrip: roundTrip,
 	})
 	s.subscriber.SetPreviousRate(request.LinkKbps)
-	if request.Paused {
+	if s.hasResumed = request.Paused || request.Cursor.Epoch != 0; request.Paused {
 		s.enterPhase(now, phasePaused)
 	} else {
 		s.enterPhase(now, phasePlaying)
-		s.viewing.isJoining = request.Cursor.Epoch == 0
+		s.viewing.isJoining = !s.hasResumed
 	}
 	s.sentState, s.lastOutputTime = s.getSourceState(now, stream.status.Load()), now
 	return nil

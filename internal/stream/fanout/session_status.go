@@ -88,7 +88,9 @@ func (s *session) publishDrops() {
 func (s *session) setAudienceShare(status scheduler.Status) {
 	var share audienceShare
 	if s.kind == Viewers && s.phase == phasePlaying {
-		share.viewerCount = 1
+		if share.viewerCount = 1; !s.hasResumed {
+			share.joinedCount = 1
+		}
 		if status.Struggling {
 			share.strugglingCount, share.strugglingKbps = 1, status.RateKbps
 		}

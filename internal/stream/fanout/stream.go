@@ -72,7 +72,7 @@ type Stream struct {
 
 // audienceShare is one viewer's part of a stream's audience, or the sum of all parts.
 type audienceShare struct {
-	viewerCount, strugglingCount, strugglingKbps int
+	viewerCount, joinedCount, strugglingCount, strugglingKbps int
 }
 
 // NewStream returns an empty stream in StateConnecting. The caller must close it.
@@ -176,7 +176,7 @@ func (s *Stream) Audience() protocol.Audience {
 	defer s.audienceMutex.Unlock()
 	return protocol.Audience{
 		Relay: s.engine.nodeID, ViewerCount: s.audience.viewerCount, StrugglingCount: s.audience.strugglingCount,
-		StrugglingRateKbps: s.audience.strugglingKbps / max(s.audience.strugglingCount, 1),
+		StrugglingRateKbps: s.audience.strugglingKbps / max(s.audience.strugglingCount, 1), JoinedCount: s.audience.joinedCount,
 	}
 }
 
@@ -187,6 +187,7 @@ func (s *Stream) replaceAudienceShare(previous, next audienceShare) {
 	s.audienceMutex.Lock()
 	defer s.audienceMutex.Unlock()
 	s.audience.viewerCount += next.viewerCount - previous.viewerCount
+	s.audience.joinedCount += next.joinedCount - previous.joinedCount
 	s.audience.strugglingCount += next.strugglingCount - previous.strugglingCount
 	s.audience.strugglingKbps += next.strugglingKbps - previous.strugglingKbps
 }

@@ -74,6 +74,7 @@ func isValid(audience protocol.Audience) bool {
 	return audience.Relay != "" && len(audience.Relay) <= maxRelayIDLength &&
 		0 <= audience.AgeMillis && int64(audience.AgeMillis) < entryLifetime.Milliseconds() &&
 		0 <= audience.StrugglingCount && audience.StrugglingCount <= audience.ViewerCount &&
+		0 <= audience.JoinedCount && audience.JoinedCount <= audience.ViewerCount &&
 		audience.ViewerCount <= maxViewerCount &&
 		0 <= audience.StrugglingRateKbps && audience.StrugglingRateKbps <= maxLinkRateKbps
 }

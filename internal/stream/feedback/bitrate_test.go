@@ -262,3 +262,25 @@ func TestViewersThatMovedAndLeftAreForgotten(t *testing.T) {
 		t.Error("the target never fell, although every remaining viewer struggled")
 	}
 }
+
+// simulateSilentRelay returns the targets while a relay with 600 viewers is silent from 10 s on. The other has 400
+// weak viewers, and from then on joinedCount and movedCount more.
+func simulateSilentRelay(seconds, joinedCount, movedCount int) []int {
+	return simulateControl(seconds, func(second, targetKbps int) []protocol.Audience {
+		if second < 10 {
+			return []protocol.Audience{countAudience("weak", 400, 1200, 1800, targetKbps), {Relay: "silent", ViewerCount: 600}}
+		}
+		weak := countAudience("weak", 400+joinedCount+movedCount, 1200, 1800, targetKbps)
+		weak.JoinedCount = 400 + joinedCount
+		return []protocol.Audience{weak}
+	})
+}
+
+func TestNewViewersAreNotTakenForThoseOfASilentRelay(t *testing.T) {
+	if slices.Min(simulateSilentRelay(600, 150, 0)) < configuredKbps {
+		t.Error("550 of 1150 viewers lowered the bitrate")
+	}
+	if slices.Min(simulateSilentRelay(60, 0, 150)) == configuredKbps {
+		t.Error("550 of 1000 viewers did not lower the bitrate")
+	}
+}

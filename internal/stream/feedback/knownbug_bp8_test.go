@@ -7,16 +7,10 @@ import (
 	"testing"
 
 	"tuvalo.example/spectator/internal/testing/knownbug"
-	"tuvalo.example/spectator/protocol"
 )
 
-func TestKnownBugBP8NewViewersAreTakenForThoseOfASilentRelay(t *testing.T) {
-	targets := simulateControl(60, func(second, targetKbps int) []protocol.Audience {
-		if second < 10 {
-			return []protocol.Audience{countAudience("weak", 400, 1200, 1800, targetKbps), {Relay: "silent", ViewerCount: 600}}
-		}
-		return []protocol.Audience{countAudience("weak", 550, 1200, 1800, targetKbps)}
-	})
+func TestKnownBugBP8ViewersOfASilentRelayAreForgottenAfterTenMinutes(t *testing.T) {
+	targets := simulateSilentRelay(660, 150, 0)
 	var failures []string
 	if slices.Min(targets) < configuredKbps {
 		failures = append(failures, "550 of 1150 viewers lower the bitrate")

@@ -46,10 +46,13 @@ type relaySizes struct {
 
 // Update takes the result of AudienceTable.GetEntries, at least once a second. It returns the largest audience
 // that had viewers on a relay that has not reported since, so viewers that have moved do not count twice.
+// Those that have joined a reporting relay without a cursor have not moved, and count beside the silent relays' viewers.
 func (e *SizeEstimator) Update(now time.Duration, entries []protocol.Audience) (audienceSize int) {
 	fresh := relaySizes{time: now, countsByRelay: make(map[string]int, len(entries))}
+	joinedCount := 0
 	for _, entry := range entries {
 		if entry.AgeMillis <= maxFreshAgeMillis {
+			joinedCount += entry.JoinedCount
 			fresh.countsByRelay[entry.Relay], fresh.viewerCount = entry.ViewerCount, fresh.viewerCount+entry.ViewerCount
 		}
 	}
@@ -74,7 +77,7 @@ func (e *SizeEstimator) Update(now time.Duration, entries []protocol.Audience) (
 	e.retainedSize = min(e.retainedSize, maxSize)
 	audienceSize = max(min(audienceSize, maxSize), e.retainedSize, fresh.viewerCount)
 	e.movedCount = min(max(e.movedCount, maxSize-audienceSize), silentCount)
-	return audienceSize
+	return max(audienceSize, silentCount+joinedCount)
 }
 
 // ListSilentRelays returns, in no order, the relays whose viewers count although their entries have expired.
