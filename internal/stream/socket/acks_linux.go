@@ -50,14 +50,14 @@ func (s *Socket) learnSequence() {
 		return
 	}
 	if sequence, ok := s.acks.flow.GetLastAck(); ok {
-		s.acks.firstSequence, s.acks.hasSequence = sequence-uint32(s.raw.CountBlockingBytes()+s.WrittenBytes), true
+		s.acks.firstSequence, s.acks.hasSequence = sequence-uint32(s.countOutputBytes()), true
 	}
 }
 
 // announceWrite tells the filter where the output ends, given the bytes that follow WrittenBytes.
 func (s *Socket) announceWrite(pendingBytes int) {
 	if s.acks.hasSequence {
-		s.acks.flow.SetWriteEnd(s.acks.firstSequence + uint32(s.raw.CountBlockingBytes()+s.WrittenBytes) + uint32(pendingBytes))
+		s.acks.flow.SetWriteEnd(s.acks.firstSequence + uint32(s.countOutputBytes()) + uint32(pendingBytes))
 	}
 }
 

@@ -91,6 +91,7 @@ func TestFilteredConnectionDeliversEverythingWithFewerAcks(t *testing.T) {
 							s.acks.firstSequence+uint32(len("helloaccept"))+uint32(s.WrittenBytes))
 						s.acks.updateTime = -time.Hour
 						s.UpdateAckFilter(clock.Now())
+						testenv.RequireEqual(t, "the bytes that TCP_INFO counts", s.tcp.countedBytes, s.countOutputBytes())
 						s.acks.flow.Arm(ackfilter.Limits{StrideBytes: s.tcp.sendWindowBytes / 2, MaxHold: time.Second}) // loopback has no round trip
 						server := testenv.Must(unix.GetsockoptTCPInfo(s.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO))(t)
 						if sentCount := readTCPInfo(t, client).Segs_out; sentCount < server.Segs_in+20 {

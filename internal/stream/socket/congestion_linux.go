@@ -85,8 +85,7 @@ func (s *Socket) limitPacingRate(byteRate float64, burstTime time.Duration) {
 func (s *Socket) ReadTransportState(now time.Duration) (scheduler.TransportState, error) {
 	err := s.updateTCPState(now)
 	state := s.tcp.TransportState
-	if err == nil && state.PendingBytes > 0 {
-		// TCP_INFO counts a packet as sent each time that the host's own queue drops it.
+	if err == nil && state.PendingBytes > 0 && s.tcp.countedBytes != s.countOutputBytes() {
 		var queuedBytes int
 		queuedBytes, err = rawsocket.GetQueueLength(s.descriptor, unix.SIOCOUTQ)
 		state.PendingBytes = min(state.PendingBytes, queuedBytes)

@@ -30,6 +30,9 @@ func limitSendQueue(descriptor, maxUnsentBytes int) error {
 		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(deadPeerTimeout.Milliseconds())))
 }
 
+// countOutputBytes returns the bytes that the kernel has accepted since the connection began.
+func (s *Socket) countOutputBytes() int64 { return s.raw.CountBlockingBytes() + s.WrittenBytes }
+
 // CountUnsentBytes implements Control.
 func (s *Socket) CountUnsentBytes(now time.Duration) (int, error) {
 	unacknowledged, err := rawsocket.GetQueueLength(s.descriptor, unix.SIOCOUTQ)
@@ -48,6 +51,9 @@ type tcpState struct {
 	// allowsThinning is true while no loss is being repaired, and SACK would show the next.
 	allowsThinning               bool
 	segmentSize, sendWindowBytes int
+	// countedBytes equals countOutputBytes, unless the host's own queue has dropped a packet. TCP_INFO
+	// counts that as sent each time, which makes PendingBytes too large.
+	countedBytes int64
 	scheduler.TransportState
 }
 
@@ -67,6 +73,7 @@ func newTCPState(now time.Duration, info *unix.TCPInfo) tcpState {
 	state.hasLeftSlowStart = info.Snd_ssthresh < math.MaxInt32 && info.Ca_state != stateLoss
 	state.allowsThinning = info.Ca_state == stateOpen && info.Sacked == 0 && info.Options&optionSACK != 0
 	state.segmentSize, state.sendWindowBytes = max(int(info.Snd_mss), 1), min(state.WindowBytes, int(info.Snd_wnd))
+	state.countedBytes = int64(info.Bytes_sent-info.Bytes_retrans) + int64(info.Notsent_bytes)
 	return state
 }
 
