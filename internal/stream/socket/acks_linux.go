@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// A disarmed flow is examined every armingInterval.
-	armingInterval = 400 * time.Millisecond
 	// An armed flow's limits are renewed this often. The window of losslessCongestionControl only grows,
 	// whereas bbr shrinks it without a loss.
 	losslessRenewalInterval = 3 * time.Second
@@ -64,7 +62,7 @@ func (s *Socket) announceWrite(pendingBytes int) {
 // UpdateAckFilter thins the acknowledgements of a connection that is not recovering from a loss, and has no pacing limit
 // for a short queue. It must be called a few times per second. It reports whether they are thinned.
 func (s *Socket) UpdateAckFilter(now time.Duration) (isArmed bool) {
-	flow, interval := s.acks.flow, armingInterval
+	flow, interval := s.acks.flow, time.Duration(0) // a disarmed flow costs far more than the system call
 	if flow == nil || s.congestion.maxPacingRate > 0 {
 		return false
 	}
