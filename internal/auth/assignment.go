@@ -2,8 +2,6 @@ package auth
 
 import (
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/golang-jwt/jwt/v5"
 
@@ -19,13 +17,6 @@ type Purpose string
 const (
 	PurposeGrant Purpose = "grant"
 	PurposeRoute Purpose = "route"
-)
-
-const (
-	// maxCachedAssignments exceeds the matches on one relay.
-	maxCachedAssignments = 4096
-	// assignmentCacheLifetime outlasts a reconnection storm.
-	assignmentCacheLifetime = 10 * time.Second
 )
 
 // Assignments do not expire: epochs supersede them, so no wall clock is involved.
@@ -102,33 +93,4 @@ func (s *Security) parseAssignment(signed string) (*assignmentClaims, error) {
 	}
 	s.verifiedAssignments.put(signed, claims)
 	return claims, nil
-}
-
-// assignmentCache is emptied when it is full, and assignmentCacheLifetime after its first entry.
-type assignmentCache struct {
-	mutex   sync.Mutex
-	entries map[string]*assignmentClaims // nil while no timer is pending
-}
-
-func (c *assignmentCache) get(signed string) *assignmentClaims {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.entries[signed]
-}
-
-func (c *assignmentCache) put(signed string, claims *assignmentClaims) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.entries == nil {
-		c.entries = map[string]*assignmentClaims{}
-		time.AfterFunc(assignmentCacheLifetime, func() {
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			c.entries = nil
-		})
-	}
-	if len(c.entries) == maxCachedAssignments {
-		clear(c.entries)
-	}
-	c.entries[signed] = claims
 }

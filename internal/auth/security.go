@@ -34,11 +34,12 @@ type Security struct {
 	publicCertificate *reloader[*tls.Certificate]
 	tokenKeys         *reloader[[]tokenKey]
 	tokenAudience     string
+	verifiedTokens    signatureCache[signedClaims]
 	getRevocations    func() *revocation.List // nil on a node that serves no viewers
 
 	assignmentPublicKey  ed25519.PublicKey
 	assignmentPrivateKey ed25519.PrivateKey // nil except on coordinators
-	verifiedAssignments  assignmentCache
+	verifiedAssignments  signatureCache[assignmentClaims]
 	identity             *cluster.IdentitySet // nil with credentials, whose keys identify the cluster
 }
 

@@ -41,8 +41,9 @@ const MaxTokenSize = 4096
 const defaultTokenAudience = "tuvalo"
 
 var (
-	allScopes   = []Scope{ScopeWatch, ScopeReplay, ScopePublish, ScopeMetrics, ScopeAdmin, ScopeUndelayed}
-	tokenParser = jwt.NewParser(jwt.WithValidMethods([]string{"ES256"}), jwt.WithExpirationRequired())
+	allScopes      = []Scope{ScopeWatch, ScopeReplay, ScopePublish, ScopeMetrics, ScopeAdmin, ScopeUndelayed}
+	tokenParser    = jwt.NewParser(jwt.WithValidMethods([]string{"ES256"}), jwt.WithExpirationRequired())
+	tokenValidator = jwt.NewValidator(jwt.WithExpirationRequired())
 )
 
 // VerifyToken returns nil if token permits scope on match. An action on the whole
@@ -101,13 +102,24 @@ func (s *Security) AuthorizeToken(token, match string, scopes ...Scope) (Verifie
 	return verified, nil
 }
 
+// signedClaims are those of a token that key has signed.
+type signedClaims struct {
+	claims tokenClaims
+	key    tokenKey
+}
+
+// parseToken caches valid signatures, because a join presents its token for the ticket and again for the subscription.
 func (s *Security) parseToken(token string) (claims tokenClaims, keyID string, err error) {
 	if len(token) > MaxTokenSize {
 		return claims, "", fmt.Errorf("token has %d bytes; the limit is %d", len(token), MaxTokenSize)
 	}
+	keys, cached := s.tokenKeys.get(), s.verifiedTokens.get(token)
+	if cached != nil && slices.Contains(keys, cached.key) && tokenValidator.Validate(&cached.claims) == nil {
+		return cached.claims, cached.key.id, nil
+	}
 	var parsed *jwt.Token
-	for _, key := range s.tokenKeys.get() {
-		keyID = key.id
+	var key tokenKey
+	for _, key = range keys {
 		parsed, err = tokenParser.ParseWithClaims(token, &claims, func(*jwt.Token) (any, error) { return key.publicKey, nil })
 		if !errors.Is(err, jwt.ErrTokenSignatureInvalid) {
 			break
@@ -124,7 +136,10 @@ func (s *Security) parseToken(token string) (claims tokenClaims, keyID string, e
 	case err == nil:
 		err = s.checkRestrictions(parsed.Header, claims.Audience)
 	}
-	return claims, keyID, err
+	if err == nil {
+		s.verifiedTokens.put(token, &signedClaims{claims: claims, key: key})
+	}
+	return claims, key.id, err
 }
 
 // checkRestrictions enforces RFC 7515, section 4.1.11, and RFC 7519, section 4.1.3. The JWT
