@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -51,6 +52,7 @@ type handshake struct {
 }
 
 func (s *Server) runHandshake(connection *net.TCPConn, config *Config) {
+	growStack()
 	h := &handshake{server: s, config: config}
 	err := h.negotiate(connection)
 	if err != nil && h.socket != nil {
@@ -79,6 +81,15 @@ func (s *Server) runHandshake(connection *net.TCPConn, config *Config) {
 			h.session.Abort()
 		}
 	}
+}
+
+// growStack gives its goroutine the 16 KiB that a TLS handshake needs. The runtime would otherwise copy the
+// stack several times, when it is deep. See journal/tls-handshakes.md.
+//
+//go:noinline
+func growStack() {
+	var frame [12 << 10]byte
+	runtime.KeepAlive(&frame)
 }
 
 func (s *Server) countHandshake(err error) {
