@@ -30,9 +30,9 @@ const (
 	urgentAdvance = 100 * time.Millisecond
 	// urgentFrameAge leaves the rest of protocol.MaxFrameAge for a busy loop and the link.
 	urgentFrameAge = 700 * time.Millisecond
-	// maxDeferral is the wait after which priorityReduced is due. A longer one leaves a weak link idle.
-	// See journal/relay-levers.md.
-	maxDeferral = 60 * time.Millisecond
+	// maxDeferral is the wait after which priorityReduced is due. It lets reduced viewers absorb the seconds in which
+	// a core is slow. With a longer one they would take the wait for silence. See journal/frame-age-tail.md.
+	maxDeferral = 150 * time.Millisecond
 	// earlyDeferral is longer by more than the interval between two planned writes, so a write that is not
 	// due never precedes a reduced viewer.
 	earlyDeferral = 290 * time.Millisecond

@@ -105,6 +105,13 @@ func (s *session) enforceFrameDeadline(now time.Duration) {
 	}
 }
 
+// measureBeforeCheck lets a planned write take the measurement that would otherwise need a run of its own.
+func (s *session) measureBeforeCheck(now time.Duration) {
+	if s.followsPlan && s.phase == phasePlaying && now >= s.sendQueue.getCheckTime()-maxPlannedSilence {
+		s.measureSendQueue(now)
+	}
+}
+
 // enforceMemoryBudget resets a viewer if the engine exceeds its budget of unsent
 // bytes, the viewer holds more than an equal share, and its socket has drained more
 // slowly than the stream grows. The last condition spares every fast viewer.

@@ -154,6 +154,7 @@ func (s *session) run(now time.Duration, w *workspace, events rawsocket.Readines
 	defer s.socket.EndBatch()
 	defer s.recordUplinkUse(now, s.socket.GetOutputOffset())
 	s.nextSendTime, s.outputTruncated = scheduler.Never, false
+	s.measureBeforeCheck(now)
 	s.enforceFrameDeadline(now)
 	if s.isSubjectRevoked {
 		s.closeIfRevoked(now)

@@ -1,7 +1,6 @@
 package fanout
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,6 +19,8 @@ type schedule struct {
 	ignoresFrames bool
 	// followsPlan is true if a new frame or input is no reason to run before the next planned write.
 	followsPlan bool
+	// heldFrameCount counts the video frames that have arrived since the session ran.
+	heldFrameCount int32
 }
 
 // slot is what a table needs to schedule a session. Slots are contiguous, so a tick
@@ -97,12 +98,14 @@ func (g *streamGroup) handleChanges(now time.Duration) {
 		return
 	}
 	changes &^= audioAppended
-	g.plan.advance(g.stream.ring.Snapshot(), cmp.Or(fixedHold, maxPlannedHold))
+	g.plan.advance(g.stream.ring.Snapshot(), fixedHold)
 	for _, index := range g.members {
-		switch slot := &t.slots[index]; {
+		slot := &t.slots[index]
+		slot.heldFrameCount += int32(g.plan.newFrameCount)
+		switch plannedPriority, isPlanned := g.plan.getPriority(index, int64(slot.heldFrameCount)); {
 		case changes == frameAppended && slot.ignoresFrames:
-		case slot.priority == priorityEarly && g.plan.isDue(index):
-			t.queue.push(now, index, priorityDue)
+		case slot.priority == priorityEarly && isPlanned:
+			t.queue.push(now, index, plannedPriority)
 		case changes == frameAppended && slot.priority == priorityEarly && (fixedHold > 0 || slot.followsPlan):
 		default:
 			t.addEvents(now, index, 0)
@@ -135,7 +138,11 @@ func (t *sessionTable) runTimers(now time.Duration) {
 			// A frame's deadline cannot wait in the run queue.
 			slot.session.enforceFrameDeadline(now)
 			slot.wakeTime = slot.session.sendQueue.getCheckTime()
-			t.queue.push(now, slotIndex(index), min(slot.priority, priorityReduced)) // a heartbeat is not optional
+			if slot.priority == priorityEarly { // a heartbeat is not optional
+				t.queue.push(now, slotIndex(index), priorityDue)
+			} else {
+				t.addEvents(now, slotIndex(index), 0)
+			}
 		}
 	}
 }
