@@ -47,6 +47,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [Dropping superseded TCP acknowledgements](acknowledgement-filter.md)
 - [More viewers per relay core](relay-levers.md)
 - [Which frames are the oldest on a full relay](oldest-frames.md)
+- [Why the fast viewers' p99 failed on relays with idle time](frame-age-tail.md)
 - [What consumes the margin of `main_job`](main-job-margin.md)
 - [Frames per write against latency](coalescing.md)
 - [Viewers per core with real round trips](wan-capacity.md)

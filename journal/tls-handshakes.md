@@ -34,3 +34,16 @@ outside `Read` and `Write`. Other work ran on the machine, so only the ratios ma
   measuring. Tokens differ per viewer, so a cache on the new relay would never hit.
 
 By the medians, a viewer's admission went from 600 µs to 417 µs of cryptography.
+
+## A second round
+
+One Zen 5 core passed `joins` at 500 per second. Each join there has three handshakes, because its ticket takes one. In percent of the core:
+
+| Kernel's packets | X25519 | Other TLS, and the upgrade | Tokens | Collections | net/http | Stack growth | Video and the rest |
+|---|---|---|---|---|---|---|---|
+| 21 | 12 | 23 | 11 | 10 | 4 | 3 | 16 |
+
+- **Verified tokens are cached after all.** A [join in one connection](join-in-one-connection.md) checked its token twice on the same relay. A hit still checks the expiry, the key, the scope and revocations.
+- **A handshake grows its stack once,** at its start, instead of several times deep in `crypto/tls`.
+
+Two alternating pairs of trials could not resolve these gains, because the core's speed varied more.

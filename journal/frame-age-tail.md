@@ -1,0 +1,67 @@
+# Why the fast viewers' p99 failed on relays with idle time
+
+## Problem
+
+With [the levers](relay-levers.md), `main_job` still failed on the fast viewers' p99 frame age, at 109 to 180 ms. Its relays were 10 to 30% idle,
+and the old frames came mostly 10 to 22 s after the kill. These alternating searches ran on 32 Zen 3 cores:
+
+| Build | Viewers per provisioned core | Time that the virtual CPUs waited for the host, s |
+|---|---|---|
+| `a51fab15` | 1,022 / 1,168 / 1,138 | 154 / 5 / 40 |
+| `6194cdb` | A timeout / 1,058 / 1,030 | 29 / 82 / 20 |
+
+## Method
+
+A throwaway build recorded each frame's arrival at the relay, each run of a session with its due time, and each yield of the loop. The load generator
+recorded when each old frame left the relay's kernel and arrived. Joined by connection and sequence, they divide a frame's age into five parts.
+Later runs also timed a fixed arithmetic loop and 100 cache misses every 250 ms. The machine had shared Zen 5 cores.
+
+## Where the time went
+
+One trial of `main_job` had 5,200 viewers. Cells are means in ms, for the frames older than 100 ms.
+
+| Relay and period | CPU in use | Share of its frames | Upstream | Held by the plan | Waiting for the loop | In the kernel | Link |
+|---|---|---|---|---|---|---|---|
+| 1,328 viewers, steady | 69% | 0.03% | 15 | 77 | 2 | 3 | 7 |
+| 1,397 viewers, steady | 86% | 1.2% | 13 | 65 | 33 | 1 | 3 |
+| 1,639 viewers, after the kill | 82% | 2.1% | 9 | 42 | 65 | 1 | 3 |
+| 1,752 viewers, after the kill | 89% | 16% | 12 | 6 | 205 | 1 | 5 |
+| 1,810 viewers, after the kill | 99% | 40% | 15 | 18 | 121 | 1 | 4 |
+
+**The idle time was an average over seconds in which the core was full.** In the third row, 91% of the old frames fell within two seconds, and in the fourth 99% within
+five. Outside them, relays at 75 to 90% had at most 0.3% of old frames.
+
+**The core's speed varies, although the host withholds no time.** With a constant 1,160 viewers, one relay's CPU use went from 62 to 91% and back within five seconds, and
+the same write took 15, 22 and 17 µs. A second relay slowed in the same seconds. In a later pair of runs, the arithmetic loop took 3.1 to 4.2 µs while a relay kept up, and 4.0 to 5.8 µs
+while one did not. That fits a busy sibling thread on the host. The p99 allows about two such seconds on one relay, and the longest phase is the likeliest to have them.
+
+These guesses were wrong:
+
+| Guess | Evidence |
+|---|---|
+| The congestion window, pacing or bbr's probes delay keyframes | A frame left the kernel 0.7 ms after its write, at the median. No old frame was on bbr, and on a full core 2% were keyframes |
+| Handshakes for replaced standbys delay the loop | With 1,747 viewers and 103 handshakes per second, at 82% CPU, 0.04% of the frames were old |
+| Collections delay it | They take 1.5% of the core, and the same run had eleven |
+| A full core recovers by larger writes | From 3 to 6.5 frames per write, a viewer's cost did not fall. Bytes and their acknowledgements cost most |
+
+## Changes
+
+| Change | Reason |
+|---|---|
+| Phones are due after 150 ms instead of 60 | They take 45% of the core, and only they can give any back. With 60 ms, fast viewers were late before phones had given most of it |
+| A fast viewer's heartbeat is due at once | It waited with the phones, and would now have reached the viewer's silence timeout |
+| A planned write also measures the send queue | A timer did that every 2 s, on a cold socket, and then caused a run. It took 0.7% of the core |
+| The plan counts from capture | Frames that arrive older than 21 ms are written in pairs, and from 55 ms singly. Only idle time pays for those writes, so a distant relay loses no capacity |
+
+The scheduler's model gives the price for phones. Their efficiency is 0.796 with a run every 10 ms, 0.775 at 100 ms, 0.755 at 150 and 0.710 at 200. So they can absorb a slow
+second, but not a core that stays full.
+
+These trials alternated on 32 Zen 3 cores, with 5,400 viewers, which is beyond the capacity of both builds. The second also has [the cheaper join](tls-handshakes.md#a-second-round).
+The host delayed the first build more in every pair, so they overstate the gain.
+
+| | Before | After |
+|---|---|---|
+| Fast viewers' p99, ms | 242 / 236 / 262 | 183 / 225 / 126 |
+| Phones' efficiency | 0.725 / 0.708 / 0.709 | 0.733 / 0.712 / 0.753 |
+| Viewers refused | 245 / 58 / 63 | 0 / 2 / 0 |
+| Time that the virtual CPUs waited for the host, s | 24 / 29 / 7 | 2 / 2 / 1 |
