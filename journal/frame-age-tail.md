@@ -39,10 +39,10 @@ These guesses were wrong:
 
 | Guess | Evidence |
 |---|---|
-| The congestion window, pacing or bbr's probes delay keyframes | A frame left the kernel 0.7 ms after its write, at the median. No old frame was on bbr, and on a full core 2% were keyframes |
+| The congestion window, pacing or bbr's probes delay keyframes | A frame left the kernel 0.7 ms after its write, at the median. Under 1% of the old frames were on bbr, and on a full core 2% were keyframes |
 | Handshakes for replaced standbys delay the loop | With 1,747 viewers and 103 handshakes per second, at 82% CPU, 0.04% of the frames were old |
 | Collections delay it | They take 1.5% of the core, and the same run had eleven |
-| A full core recovers by larger writes | From 3 to 6.5 frames per write, a viewer's cost did not fall. Bytes and their acknowledgements cost most |
+| A full core recovers by larger writes | From 3 to 6.5 frames per write, a viewer still cost 545 to 626 µs per second, on cores that were also slower. Bytes and their acknowledgements cost most |
 
 ## Changes
 

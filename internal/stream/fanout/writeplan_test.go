@@ -54,8 +54,8 @@ func advancePlan(age, fixedHold time.Duration) (plan writePlan) {
 }
 
 func TestPlanHoldsFewerFramesIfTheyArriveOld(t *testing.T) {
-	for ageMillis, expected := range map[time.Duration]int64{-500: 3, 0: 3, 20: 3, 23: 2, 50: 2, 60: 1, 2000: 1} {
-		plan := advancePlan(ageMillis*time.Millisecond, 0)
+	for ageMillis, expected := range map[int]int64{-500: 3, 0: 3, 20: 3, 23: 2, 50: 2, 60: 1, 2000: 1} {
+		plan := advancePlan(time.Duration(ageMillis)*time.Millisecond, 0)
 		requireEqual(t, fmt.Sprintf("framesPerWrite at an age of %d ms", ageMillis), plan.framesPerWrite, expected)
 		requireEqual(t, "maxFramesPerWrite", plan.maxFramesPerWrite, 3)
 	}
