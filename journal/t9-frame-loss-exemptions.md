@@ -32,11 +32,13 @@ They were invalid, and most lost frames in groups without any exemption too.
 
 ## What remains
 
+The specification of the scenarios allows each of these, and the checker excuses no frame beyond it.
+
 | Exemption | What is not shown |
 |---|---|
-| A gap that began on a slow uplink may last until 3 s after it | That no earlier keyframe could arrive. That depends on TCP's retransmission timer, which the checker does not see |
-| A keyframe within 1 s of an encoder's pause or of a new connection may be missed | That second is a margin for slow hosts, and is not derived |
+| A keyframe within 1 s of a `no_resume` viewer's new connection may be missed | That second is a margin for slow hosts, and is not derived |
 | The limits of `starved_cluster`, `undersized_links`, `surplus_failover` and `rehearsal_overload` | That the counts are near the least possible. No change was tried |
 
-`TestKnownBugT9SlowUplinkExcusesADeliverableKeyframe` shows the first, and is expected to fail. Loss before a viewer's first frame is not counted either, but no promise
+The checker does not see TCP's retransmission timer, so it excused 3 s after a slow uplink and 1 s after an encoder's pause. But it sees when each frame was saved. A keyframe
+that was saved within 500 ms of its capture has reached the origin in time, and now ends both exemptions. `TestSlowUplinkExemption` includes the former expected failure. Loss before a viewer's first frame is not counted either, but no promise
 covers it, and `first_frame_p99_ms` bounds it.

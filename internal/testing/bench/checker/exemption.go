@@ -82,10 +82,21 @@ func (t *timeline) getEncoderExemption(problem encoderProblem, gap missedFrames)
 	for exempt.start < exempt.end && t.isSavedBy(exempt.start, problem.start) {
 		exempt.start++
 	}
+	exempt.end = min(exempt.end, t.findTimelyKeyframe(problem.end))
 	if !problem.isSlowUplink { // after a slow uplink, TCP's retransmission timer decides which keyframe can arrive
 		exempt.end = min(exempt.end, t.findKeyframe(problem.end+keyframeMargin), t.findEpochStart(problem.end))
 	}
 	return exempt
+}
+
+// findTimelyKeyframe returns the first keyframe from instant on that was saved within maxLiveEdgeAge of its capture,
+// which proves that it reached the origin without a backlog. Without one, it returns the number of frames.
+func (t *timeline) findTimelyKeyframe(instant time.Duration) int {
+	index := t.findKeyframe(instant)
+	for index < len(t.captureTimes) && !t.isSavedBy(index, t.captureTimes[index]+maxLiveEdgeAge) {
+		index = t.findKeyframe(t.captureTimes[index] + time.Millisecond)
+	}
+	return index
 }
 
 // getNoResumeExemption returns the frames that a fault of a no_resume viewer's relay at faultAt excuses, if they are in gap.

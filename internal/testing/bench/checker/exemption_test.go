@@ -42,6 +42,11 @@ func TestEncoderFaultExemption(t *testing.T) {
 	runCases(t, FastFrameLoss, []violationCase{
 		{"unsaved frames until the next keyframe", 0, pauseEncoder(9, 190, 250)},
 		{"a keyframe within 1 s of the end", 0, pauseEncoder(10, 190, 300)},
+		{"such a keyframe that was saved at once", windowsPerGOP, func(r *testRun) {
+			timely := slices.Clone(r.log.Saves[250:])
+			pauseEncoder(10, 190, 300)(r)
+			copy(r.log.Saves[250:], timely)
+		}},
 		{"a keyframe 1 s after the end", windowsPerGOP, pauseEncoder(9, 190, 300)},
 		{"a gap that began at the live edge after the end", windowsPerGOP, pauseEncoder(9, 250, 300)},
 		{"such a gap before the next keyframe", 20 + extraWindowCount, pauseEncoder(9, 230, 250)},
@@ -62,9 +67,10 @@ func TestSlowUplinkExemption(t *testing.T) {
 		}
 	}
 	runCases(t, FastFrameLoss, []violationCase{
-		{"a gap that began in the period", 0, useUplink("phone", func(r *testRun) { r.dropFrames(fastViewer, 250, 350) })},
-		{"over 3 s after the period", 25 + extraWindowCount, useUplink("phone", func(r *testRun) { r.dropFrames(fastViewer, 250, 400) })},
-		{"a gap behind the backlog", 0, useUplink("phone", func(r *testRun) { r.dropFramesBehindLiveEdge(310, 350) })},
+		{"a gap that began in the period", 0, useUplink("phone", func(r *testRun) { r.delaySaves(250); r.dropFrames(fastViewer, 250, 350) })},
+		{"a keyframe that was saved at once", windowsPerGOP, useUplink("phone", func(r *testRun) { r.dropFrames(fastViewer, 250, 350) })},
+		{"over 3 s after the period", 25 + extraWindowCount, useUplink("phone", func(r *testRun) { r.delaySaves(250); r.dropFrames(fastViewer, 250, 400) })},
+		{"a gap behind the backlog", 0, useUplink("phone", func(r *testRun) { r.delaySaves(250); r.dropFramesBehindLiveEdge(310, 350) })},
 		{"a gap at the live edge", 40 + extraWindowCount, useUplink("phone", func(r *testRun) { r.dropFrames(fastViewer, 310, 350) })},
 		{"saved frames before the period", 20 + extraWindowCount, useUplink("phone", func(r *testRun) { r.dropFrames(fastViewer, 230, 300) })},
 		{"fast uplink", windowsPerGOP, useUplink("broadband", func(r *testRun) { r.dropFrames(fastViewer, 250, 300) })},
