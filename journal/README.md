@@ -189,7 +189,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [Synthetic encoder: motion vectors instead of raw macroblocks](synthetic-encoder.md)
 - [Real-time tests in CI](continuous-integration.md)
 - [A first test run within five minutes](test-duration.md)
-- [The loss of a site, and BP29 (open)](site-loss.md)
+- [The loss of a site, and BP29 (narrowed)](site-loss.md)
 - [Sites](sites.md)
 
 ## Bugs: lost data
@@ -456,7 +456,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 ## Bugs: other broken promises
 
 - [BP1: fast viewers lost frames when motion followed a still picture](bp1-motion-after-still-picture.md)
-- [BP3 (open): a distant viewer loses frames when its relay and its standby's fail at once](bp3-two-relays-at-once.md)
+- [BP3 (narrowed): a distant viewer loses frames when its relay and its standby's fail at once](bp3-two-relays-at-once.md)
 - [BP5: a relay missed a full public link beside a private network](bp5-public-link-beside-private-network.md)
 - [BP6: wrong estimates shed or refused healthy viewers](bp6-wrong-overload-estimates.md)
 - [BP8: a minority lowered the bitrate while another relay was silent](bp8-silent-relay-lowers-bitrate.md)
@@ -501,7 +501,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [BP48: Still pictures kept a viewer from recovering](bp48-still-pictures-prevent-recovery.md)
 - [BP2 (narrowed): frames arrive late on slow links](bp2-late-frames.md)
 - [BP7: a failover to nearly full relays cost frames](bp7-failover-to-full-relays.md)
-- [BP30 (open): distant viewers with packet loss miss frames](bp30-distant-lossy-viewers.md)
+- [BP30 (narrowed): distant viewers with packet loss miss frames](bp30-distant-lossy-viewers.md)
 - [BP31 (open): a keyframe that takes 2 s on a fast link costs its GOP](bp31-keyframe-exceeds-link.md)
 - [BP53: one lost packet cost a nearby joiner its first GOP](bp53-joiner-with-packet-loss.md)
 - [BP49: Waiting viewers missed the first GOP of a live pipe](bp49-first-gop-of-a-pipe.md)
@@ -520,8 +520,8 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [T2 (narrowed): the scheduler's properties fail beyond their default seeds](t2-scheduler-seeds.md)
 - [T3: the checker excused late frames of any age](t3-late-frame-exemptions.md)
 - [T9 (narrowed): the checker excused more frame loss than a fault must cause](t9-frame-loss-exemptions.md)
-- [BP78 (open): a failover beyond a round trip of 300 ms costs frames](bp78-failover-beyond-300-ms.md)
-- [BP79 (open): a failover rarely costs a distant joiner on a narrow link frames](bp79-joiner-failover-on-narrow-link.md)
+- [BP78 (narrowed): a failover beyond a round trip of 300 ms costs frames](bp78-failover-beyond-300-ms.md)
+- [BP79: a failover rarely costs a distant joiner on a narrow link frames](bp79-joiner-failover-on-narrow-link.md)
 - [`TestOperatorSequences` missed reintroduced data-loss faults](t4-operator-sequences.md)
 - [T6: etcd's database sometimes kept its old records](t6-database-does-not-shrink.md)
 - [T7: `TestFindEndedMatchesNeedsOneNodeAndSealsNothing` failed on busy cores](t7-find-ended-matches.md)
@@ -569,7 +569,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [BP4 (open): An origin's failure costs frames on a lossy uplink](bp4-origin-failover-on-lossy-uplink.md)
 - [HG115: A relay refused a segment that another relay had just listed](hg115-segment-listed-by-another-relay.md)
 - [BP58: departed viewers kept the bitrate from falling](bp58-standby-keeps-departed-viewers.md)
-- [BP59: a failover at the end of a still picture costs frames (open)](bp59-failover-after-still-picture.md)
+- [BP59: a failover at the end of a still picture costs frames (narrowed)](bp59-failover-after-still-picture.md)
 - [BP70: `too_slow` alternated with `reconnecting`](bp70-too-slow-flickers.md)
 - [BP84: With `simulate-kbps`, a closed connection blocked the link for half a minute](bp84-simulated-link-keeps-closed-backlog.md)
 - [BP85 (open): The rings briefly exceed `--ring-memory-mib`](bp85-rings-exceed-their-budget.md)

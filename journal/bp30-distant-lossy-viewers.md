@@ -1,4 +1,4 @@
-# BP30 (open): distant viewers with packet loss miss frames
+# BP30 (narrowed): distant viewers with packet loss miss frames
 
 **Found by** runs on kernel links for the [scheduler's rewrite](scheduler-rewrite.md#distant-fast-viewers).
 
@@ -19,4 +19,25 @@ Weak lossy viewers also reconnected a fifth more often with the rule. No variant
 
 **Left to try.** A client could declare that it obeys Deadline. The relay could then send to it without a prediction until a queue shows.
 
-**Test.** `TestKnownBugBP30PacketLossCostsDistantViewersFrames` is its expected failure.
+## A lower bound for the rate
+
+A failover made it far worse than the steady state. No relay had proven the link fast, so the viewer resumed without a rate, or with that of a slow link.
+The fix corrects the estimate instead of overriding the decisions. If TCP has lost a packet without a queue, and shows neither a queue nor a backlog now, the path is not the
+bottleneck. Beyond 160 ms, the rate is then at least 1.5 times the stream's, or what the congestion window carries.
+
+These are the seeds of 100 that lose frames in a relay's pause, at 250 to 300 ms with 1% loss.
+
+| Change, cumulative | Link of 1.5 times the bitrate | 4 times |
+|---|---|---|
+| None | 70 | 25 |
+| The lower bound, also without a lost packet | 12 | 1 |
+| No margin while it applies (not kept) | 12 | 1 |
+| A second standby, and a claimed rate beyond 150 ms | 10 | 1 |
+| The bound only after a loss without a queue (kept) | 10.5 | 1 |
+| A silence timeout of 300 instead of 500 ms (not kept) | 12.5 | Not run |
+
+Without the condition of a random loss, 19 weak viewers in the scheduler's tests got late frames, behind token buckets and short queues. With it, three audiences of 10,000 weak viewers
+have the same 0, 3 and 13 violations as before, and the distant lossy one has 5 instead of 9. With 2% loss and no fault, 1 of 40 runs of 40 s still loses frames.
+
+**What remains.** The four traces that were read show repeated stalls of TCP or a late Pong, which the [arithmetic](../docs/guarantees.md#distant-viewers) has no room for at 300 ms.
+`TestKnownBugBP30PacketLossInADistantFailoverCostsFrames` shows that. `TestPacketLossAloneCostsDistantViewersNoFrame` and `TestDistantViewersLoseNoFrameInAFailover` have the fixed cases.

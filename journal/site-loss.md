@@ -1,4 +1,4 @@
-# The loss of a site, and BP29 (open)
+# The loss of a site, and BP29 (narrowed)
 
 `site_loss` ran on 15 machines in three sites, 80, 115 and 150 ms apart, with 0.5% loss each way and an MTU of 60,000 bytes. Each row is one run.
 No run lost a saved frame. Its six expectations hold in the last three runs, but **the scenario still fails on `fast_frame_loss`**.
@@ -84,6 +84,21 @@ Neither removes the bug. The probable reason is that a standby subscribes to not
 Both also make the common fault, that of one relay, more expensive. With the first, its viewers leave their site. With the second, each of them starts a TLS handshake
 in another site although its standby works. Those costs follow from the code, and were not measured. Neither option was kept.
 What remains untried is to keep each match running in the other site, which costs its bitrate between the sites at all times.
+
+## An earlier and shorter dial
+
+| Change, cumulative | Seeds of 100 that miss frames in a pause | With 0.5% loss | Median freeze without loss |
+|---|---|---|---|
+| None | 17 | 22, from the table above | 1,149 ms |
+| The Subscribe carries the cursor, which saves a round trip | 3 | 5 | 1,034 ms |
+| The dial follows the standby's round trip by 30 instead of 200 ms | 1 | 4.5 | 874 ms |
+
+The early dial is cheaper than assumed above. An idle standby answers before it, and a busy one mostly before the TCP handshake with a distant site has ended, so no TLS handshake begins.
+Viewers beyond 120 ms have their [second standby](bp3-two-relays-at-once.md#a-later-second-standby) in the other site. For all viewers, that would add half to the relays' handshakes.
+
+In the two seeds that were traced, a keyframe followed the fault at once. Silence and the standby's Ping take 0.37 s, the new connection four round trips, and the keyframe's slow start
+three more. With the client's half round trip, that exceeds 2 s from about 200 ms between the viewer and the other site, or earlier if that site must start the match.
+These figures are from the simulation alone.
 
 ## What remains
 

@@ -149,8 +149,8 @@ func (p *pair) runCommand(command string, arguments []string) {
 		p.effects = append(p.effects, fmt.Sprint("pings ", len(slices.DeleteFunc(slices.Clone(p.FindOpen(arguments[0]).Received), isOther))))
 	case "announce-peer": // NODE
 		p.FindOpen(arguments[0]).Send(new(protocol.PeerAvailable))
-	case "receive-padding": // NODE
-		p.FindOpen(arguments[0]).Send(&protocol.Unknown{Type: protocol.TypePadding})
+	case "receive-padding": // NODE, as a message of the relay's size
+		p.FindOpen(arguments[0]).SendPadding(3996)
 	case "deliver-padding": // NODE, as the first chunk of keyframe 1
 		chunk := p.newChunk(protocol.Keyframe, 0)
 		chunk.Sequence, chunk.Timestamp, chunk.FrameSize = 1, frameInterval, 2*chunk.FrameSize

@@ -93,8 +93,10 @@ func (s *Session) getSilenceTimeout(c *connection) time.Duration {
 // HandleMessage implements transport.Machine.
 func (s *Session) HandleMessage(now time.Duration, id transport.ConnectionID, message []byte) {
 	c := s.findConnection(id)
-	// Padding is no answer: it may itself have delayed the current connection.
-	if c == nil || protocol.GetType(message) == protocol.TypePadding {
+	if c == nil {
+		return
+	} else if protocol.GetType(message) == protocol.TypePadding {
+		s.receivePadding(now, c, len(message))
 		return
 	}
 	if gap := now - c.heardAt; c == s.current {
@@ -180,18 +182,11 @@ func (s *Session) receiveControl(now time.Duration, c *connection, data []byte) 
 		}
 	case *protocol.Heartbeat:
 		if c.state = message.State; c == s.current {
+			s.playback.isRelayStarved = c.state == protocol.StateStarved
 			s.playback.recordHeartbeat(now, message.Newest, c.level)
 		}
 	case *protocol.Pong:
-		c.addClockSample(now, message.ClientTime, message.ServerTime)
-		if c.isStandby {
-			s.standbyBackoff.count = 0
-			// After a WarmUp, a Pong may also wait behind its own padding.
-			s.playback.hasQueued = s.fault == faultSilence && c.needsWarmUp &&
-				c.roundTrip > s.current.clock.MinRTT()+maxIdleDelay
-		} else if c.state == protocol.StateHealthy || c.state == protocol.StateDraining {
-			c.lag.recordPong(*message, s.config.SourceIsOrigin)
-		}
+		s.receivePong(now, c, message)
 	case *protocol.Delivery:
 		c.level, s.linkKbps, s.isRelayBusy = message.Level, message.LinkKbps, message.Busy
 		c.ackInterval = time.Duration(message.AckIntervalMillis) * time.Millisecond
@@ -221,6 +216,20 @@ func (s *Session) receiveControl(now time.Duration, c *connection, data []byte) 
 		}
 	}
 	return nil
+}
+
+func (s *Session) receivePong(now time.Duration, c *connection, pong *protocol.Pong) {
+	c.addClockSample(now, pong.ClientTime, pong.ServerTime)
+	if c.isStandby {
+		if s.standbyBackoff.count = 0; c != s.spares[0] {
+			s.secondStandbyBackoff.count = 0
+		}
+		// After a WarmUp, a Pong may also wait behind its own padding.
+		s.playback.hasQueued = s.fault == faultSilence && c.needsWarmUp &&
+			c.roundTrip > s.current.clock.MinRTT()+maxIdleDelay
+	} else if c.state == protocol.StateHealthy || c.state == protocol.StateDraining {
+		c.lag.recordPong(*pong, s.config.SourceIsOrigin)
+	}
 }
 
 func (s *Session) announceConnection(now time.Duration, c *connection) {

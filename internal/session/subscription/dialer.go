@@ -64,6 +64,8 @@ type dialer struct {
 	// standbyBackoff.dueAt is transport.Never while no standby is planned.
 	standbyBackoff    backoff
 	hasPlannedStandby bool
+	// secondStandbyBackoff.dueAt is 0 while none is planned.
+	secondStandbyBackoff backoff
 	// hadSecondCandidate is true once a ticket has listed several relays.
 	hadSecondCandidate bool
 	// expectsPeer is true from a PeerAvailable until a ticket lists several relays.
@@ -219,11 +221,12 @@ func (s *Session) getHedgeTime() time.Duration {
 		}
 		// A distant relay, such as one in another site, must be dialed earlier to resume by the same time.
 		roundTrip := first.clock.MinRTT()
-		nextRoundTrip := roundTrip
+		nextRoundTrip, margin := roundTrip, probeMargin
 		if slices.ContainsFunc(s.candidates, func(c candidate) bool { return c.OtherSite }) {
-			nextRoundTrip = max(roundTrip, distantRoundTrip)
+			// A standby that is merely busy answers before that dial has begun its TLS handshake.
+			nextRoundTrip, margin = max(roundTrip, distantRoundTrip), maxIdleDelay
 		}
-		start, wait = s.faultAt, max(wait-dialRoundTrips*nextRoundTrip, roundTrip+probeMargin)
+		start, wait = s.faultAt, max(wait-dialRoundTrips*nextRoundTrip, roundTrip+margin)
 	}
 	return start + wait + s.getExpectedOutage()
 }
@@ -259,6 +262,7 @@ func (s *Session) dialIfDue(now time.Duration) {
 	for now >= s.getDialTime() {
 		s.dialBestCandidate(now)
 	}
+	s.dialSecondStandby(now)
 	// A ticket with one relay may be from a time when the others were down.
 	s.tickets.isNeeded = s.tickets.isNeeded || s.fault == faultState && len(s.candidates) == 1
 	// Only a new ticket gives a distant viewer its standby back when another relay has restarted.
@@ -296,15 +300,20 @@ func (s *Session) getPenalty(c *candidate) time.Duration {
 	return c.penalizedUntil
 }
 
-// dialBestCandidate prefers the ticket's order, and then the candidate that failed longest ago.
-func (s *Session) dialBestCandidate(now time.Duration) {
-	var best *candidate
+// findBestCandidate returns the first candidate with the least penalty that may be dialed now, or nil.
+func (s *Session) findBestCandidate(now time.Duration, getPenalty func(*candidate) time.Duration) (best *candidate) {
 	for index := range s.candidates {
 		c := &s.candidates[index]
-		if now >= s.getAvailableTime(c.Endpoint) && (best == nil || s.getPenalty(c) < s.getPenalty(best)) {
+		if now >= s.getAvailableTime(c.Endpoint) && (best == nil || getPenalty(c) < getPenalty(best)) {
 			best = c
 		}
 	}
+	return best
+}
+
+// dialBestCandidate prefers the ticket's order, and then the candidate that failed longest ago.
+func (s *Session) dialBestCandidate(now time.Duration) {
+	best := s.findBestCandidate(now, s.getPenalty)
 	// A viewer returns to its site through a paused subscription. A standby would not show that the relay has the match.
 	spare := s.dial(now, best.Endpoint)
 	spare.isVoluntary = s.fault == faultNone && s.current.endpoint.OtherSite && !best.OtherSite

@@ -1,7 +1,6 @@
 package subscription
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,10 +11,6 @@ import (
 )
 
 const (
-	// initialWindow is what a new TCP connection sends in its first round trip.
-	initialWindow = 14_600
-	// A standby's padding delays the frames. It is requested only if they stay younger than maxWarmUpAge.
-	maxWarmUpAge = 1300 * time.Millisecond
 	// sharedQueueDelay is the extra round-trip time above which a spare's answer passed
 	// through the same queue as the current connection's frames.
 	sharedQueueDelay = 100 * time.Millisecond
@@ -48,9 +43,16 @@ type spareState struct {
 	// isStandby is true for a viewer's spare, unless it is voluntary or opened during a fault.
 	// Any other spare is a paused subscription.
 	isStandby bool
+	// isSecond marks a standby that was dialed beside another.
+	isSecond bool
 	// isVoluntary marks a spare that replaces even a connection without a fault.
 	isVoluntary bool
+	// isResumed marks a spare whose Subscribe had the cursor. Its frames follow its Accept.
+	isResumed bool
+	// isOutdated marks a standby whose Subscribe names the previous relay.
+	isOutdated  bool
 	needsWarmUp bool
+	probe       paddingProbe
 	// isSubscribed is true if the handshake carries the Subscribe, and awaitsTicket until its JoinAnswer if it asks for one.
 	isSubscribed, awaitsTicket bool
 	// answerDeadline is transport.Never unless the session waits for the server.
@@ -64,6 +66,9 @@ type failover struct {
 	fault     fault
 	faultAt   time.Duration // when fault last changed
 	lastError error
+	// followsSilence is true if the previous fault was faultSilence. The current connection had then received faultOffset bytes.
+	followsSilence bool
+	faultOffset    uint64
 }
 
 func (s *Session) findConnection(id transport.ConnectionID) *connection {
@@ -109,14 +114,26 @@ func (s *Session) updateFault(now time.Duration) {
 		next = faultLag
 	}
 	if next != s.fault {
+		s.followsSilence = s.fault == faultSilence
 		s.fault, s.faultAt = next, now
+		if c != nil {
+			s.faultOffset = c.receivedBytes
+		}
 	}
+}
+
+// isCatchingUp reports whether a starved relay has resumed from a pause, and delivers faster than the stream. Its report
+// of StateHealthy waits behind that backlog, and the next relay's frames would too.
+func (s *Session) isCatchingUp() bool {
+	c := s.current
+	return s.config.Timing.IsViewer && s.followsSilence && c.state == protocol.StateStarved && s.bitrateKbps > 0 &&
+		getDuration(int(c.receivedBytes-s.faultOffset), s.bitrateKbps) > c.heardAt-s.faultAt
 }
 
 // resolveSpares promotes the first spare that is better than the current connection, or else
 // probes or closes each.
 func (s *Session) resolveSpares(now time.Duration) {
-	if index := slices.IndexFunc(s.spares, s.shouldPromote); index >= 0 {
+	if index := slices.IndexFunc(s.spares, s.shouldPromote); index == 0 || index > 0 && now >= s.getPreferenceEnd() {
 		s.promoteSpare(now, s.spares[index])
 	}
 	for _, spare := range slices.Backward(s.spares) { // maintainSpare may remove its spare
@@ -132,15 +149,16 @@ func (s *Session) maintainSpare(now time.Duration, spare *connection) {
 	case spare.state >= protocol.StateStarved && (!isNeeded || !spare.isStandby):
 		// If both relays are starved, all may be, and the next dial waits for HedgeDelay.
 		s.failConnection(now, spare, fmt.Errorf("server is %v", spare.state))
-	case !isNeeded && (!spare.isStandby || spare != s.spares[0]):
+	case spare.isResumed && s.fault < faultSilence, // the cursor may have advanced
+		!isNeeded && (!spare.isStandby || spare != s.spares[0] && !spare.isSecond),
+		!isNeeded && spare.isOutdated && s.current.heardAt > s.faultAt:
 		s.closeConnection(spare)
 	case !spare.accepted:
-	case !isNeeded && spare.needsWarmUp && s.canWarmUp(now):
-		spare.needsWarmUp = false
-		s.sendOn(spare, &protocol.WarmUp{ByteCount: s.getWarmUpSize()})
 	case isNeeded && s.isProbeDue(now, spare), now >= spare.pingedAt+keepaliveInterval:
 		s.sendPing(now, spare)
 		spare.answerDeadline = min(spare.answerDeadline, now+keepaliveInterval)
+	case !isNeeded && spare.needsWarmUp:
+		s.warmUpStandby(now, spare)
 	}
 }
 
@@ -152,22 +170,6 @@ func (s *Session) isProbeDue(now time.Duration, spare *connection) bool {
 		isStarved && now >= spare.pingedAt+max(minProbeInterval, (spare.pingedAt-s.faultAt)/2)
 }
 
-// getWarmUpSize returns the padding that opens a standby's congestion window to 1.5 times the stream's bitrate.
-func (s *Session) getWarmUpSize() int {
-	streamKbps := cmp.Or(s.bitrateKbps, s.linkKbps/2) // a stream may have no configured bitrate
-	return streamKbps*int(s.current.clock.MinRTT().Milliseconds())*3/16 - initialWindow
-}
-
-// canWarmUp reports whether padding is useful, and whether the link is fast and has time for it.
-func (s *Session) canWarmUp(now time.Duration) bool {
-	byteCount, linkKbps := s.getWarmUpSize(), s.linkKbps
-	if linkKbps == 0 && s.current.clock.MinRTT() > protocol.EarlyWarmUpRoundTrip {
-		linkKbps = s.playback.keyframeKbps
-	}
-	return s.current.level == protocol.LevelFull && byteCount > initialWindow && linkKbps > s.bitrateKbps &&
-		now-s.current.captureTime+getDuration(byteCount, linkKbps) < maxWarmUpAge
-}
-
 // shouldPromote reports whether spare is better than the current connection.
 // Only an answer since the fault began shows that the subscriber's own link works.
 func (s *Session) shouldPromote(spare *connection) bool {
@@ -175,13 +177,16 @@ func (s *Session) shouldPromote(spare *connection) bool {
 		return false
 	}
 	hasAnswered, isHealthy := spare.heardAt >= s.faultAt, spare.state == protocol.StateHealthy
+	if spare.isOutdated { // the answer to an earlier Ping precedes the new relay's first message in the link's queue
+		hasAnswered = spare.heardAt-spare.roundTrip >= s.faultAt.Truncate(time.Microsecond)
+	}
 	switch s.fault {
 	case faultDisconnected:
 		return true
 	case faultSilence:
 		return hasAnswered
 	case faultState:
-		return isHealthy && hasAnswered
+		return isHealthy && hasAnswered && !s.isCatchingUp()
 	case faultLag:
 		return isHealthy && hasAnswered && spare.roundTrip <= s.current.clock.MinRTT()+sharedQueueDelay
 	default:
@@ -197,7 +202,12 @@ func (s *Session) promoteSpare(now time.Duration, spare *connection) {
 		s.closeConnection(previous)
 	}
 	s.makeCurrent(now, spare, s.getSilenceTimeout(spare)+spare.clock.MinRTT())
-	s.sendOn(spare, &protocol.Resume{Cursor: s.getResumeCursor(), LinkKbps: s.getResumeKbps()})
+	if len(s.spares) > 0 { // a Ping to the remaining standby costs nothing, and a later one would cost frames
+		spare.silenceDeadline = now + spare.clock.MinRTT() + probeMargin
+	}
+	if !spare.isResumed {
+		s.sendOn(spare, &protocol.Resume{Cursor: s.getResumeCursor(), LinkKbps: s.getResumeKbps()})
+	}
 	s.announceConnection(now, spare)
 	if spare.config != nil {
 		s.handler.HandleControl(now, spare.config)
@@ -206,10 +216,15 @@ func (s *Session) promoteSpare(now time.Duration, spare *connection) {
 }
 
 // makeCurrent gives the server answerTimeout to send its next message. It closes the other
-// spares, so no standby names the previous relay.
+// spares. Only a second standby stays until that message, because the new relay may have failed with the previous one.
 func (s *Session) makeCurrent(now time.Duration, c *connection, answerTimeout time.Duration) {
 	s.removeSpare(c)
-	s.closeSpares()
+	for _, spare := range slices.Clone(s.spares) {
+		if spare.isOutdated = spare.isSecond && spare.accepted; !spare.isOutdated {
+			s.closeConnection(spare)
+		}
+	}
+	s.secondStandbyBackoff = backoff{}
 	s.current, s.fault, s.faultAt, s.standbyBackoff = c, faultNone, now, backoff{dueAt: transport.Never}
 	c.isStandby, c.heardAt, c.silenceDeadline = false, now, now+answerTimeout
 }

@@ -13,7 +13,8 @@ const (
 	recoveryPictureCount = 5
 	// A link that is slower than the stream soon has older pictures than maxKeepUpAge.
 	maxKeepUpAge = time.Second
-	// Within joinPeriod of the first picture, a relay has measured a fast link. Later, a missing rate means doubt.
+	// Within joinPeriod of the first picture, a relay has measured a fast link. Later, a missing rate means doubt,
+	// or a still picture.
 	joinPeriod = 3 * time.Second
 )
 
@@ -32,6 +33,8 @@ type playback struct {
 	// hasQueued is true if a spare's latest answer waited in the link's queue although no frame
 	// arrived. The silence was then probably the link's own packet loss.
 	hasQueued bool
+	// isRelayStarved is that of the latest Heartbeat. Old pictures then say nothing about the link.
+	isRelayStarved bool
 
 	chunkAt      time.Duration
 	wasChunkSlow bool
@@ -52,11 +55,12 @@ func (p *playback) isPlaying(now time.Duration) bool {
 // hasFallenBehind reports whether the latest picture was neither fresh nor as young as the first one.
 func (p *playback) hasFallenBehind() bool { return p.pictureAge > max(p.firstPictureAge, maxKeepUpAge) }
 
-// isKeepingUp reports whether a joiner's link has shown no sign of being slow.
+// isKeepingUp reports whether the link has shown no sign of being slow.
 func (p *playback) isKeepingUp() bool {
-	isJoiner := p.hasPicture && p.pictureAt < p.firstPictureAt+joinPeriod
-	return isJoiner && !p.hasQueued && !p.hasFallenBehind()
+	return p.hasPicture && !p.hasQueued && (p.isRelayStarved || !p.hasFallenBehind())
 }
+
+func (p *playback) isJoining() bool { return p.pictureAt < p.firstPictureAt+joinPeriod }
 
 // recordChunk finds a link too slow if two chunks in a row arrive at less than a keyframe
 // per protocol.MaxFrameAge, and the next would be late. An outage delays only one chunk.

@@ -3,7 +3,7 @@
 // relays, the load generator and the simulation all run it.
 //
 // A session has one current connection, which alone carries frames, and at most one spare
-// connection to each candidate. A viewer keeps one spare open as its standby. When the
+// connection to each candidate. A viewer keeps one spare open as its standby, or two if it is distant. When the
 // current connection has a fault, the session asks its standby and then the other
 // candidates. The first that answers replaces the current connection and resumes from the
 // cursor, so no frame is lost or received twice. If the current connection recovers first,
@@ -11,6 +11,7 @@
 package subscription
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -212,6 +213,10 @@ func (s *Session) HandleOpen(now time.Duration, id transport.ConnectionID) {
 		subscribe.Cursor, subscribe.LinkKbps = s.getResumeCursor(), s.getResumeKbps()
 	case s.fault == faultNone && c.isStandby:
 		subscribe.Paused, subscribe.Standby, subscribe.Relay = true, true, s.current.endpoint.Node
+	case s.fault == faultSilence && s.config.Timing.IsViewer && s.current.level == protocol.LevelFull:
+		// The Accept would be followed by a Resume, so this saves a round trip.
+		c.isStandby, c.isResumed, s.playback.hasQueued = false, true, true
+		subscribe.Cursor, subscribe.LinkKbps = s.getResumeCursor(), s.getResumeKbps()
 	default:
 		subscribe.Paused, c.isStandby = true, false
 	}
@@ -258,7 +263,7 @@ func (s *Session) Deadline() time.Duration {
 	if s.finished {
 		return transport.Never
 	}
-	deadline := min(s.getDialTime(), s.tickets.getRequestTime())
+	deadline := min(s.getDialTime(), s.tickets.getRequestTime(), cmp.Or(s.getPreferenceEnd(), transport.Never))
 	for _, spare := range s.spares {
 		deadline = min(deadline, spare.answerDeadline)
 	}
@@ -280,14 +285,15 @@ func (s *Session) getResumeCursor() protocol.Cursor {
 }
 
 // getResumeKbps returns the link rate to tell the next relay. It withholds a high rate after an
-// outage or a collapse, which a relay's Delivery could not report. A joiner that has kept up so
-// far claims the rate of a fast link, because a measurement would take the time of its frames.
+// outage or a collapse, which a relay's Delivery could not report. A joiner or a distant viewer that has
+// kept up claims the rate of a fast link, because a measurement would take the time of its frames.
+// A lost retransmission silences a distant link for up to three round trips, which is no outage.
 func (s *Session) getResumeKbps() int {
-	linkKbps := s.linkKbps
-	if linkKbps == 0 && s.playback.isKeepingUp() {
+	linkKbps, roundTrip := s.linkKbps, s.current.clock.MinRTT()
+	if linkKbps == 0 && s.playback.isKeepingUp() && (s.playback.isJoining() || roundTrip > distantRoundTrip) {
 		linkKbps = s.bitrateKbps * 3 / 2
 	}
-	if linkKbps > s.bitrateKbps && (s.peakGap > outageGap || s.playback.isTooSlow) {
+	if linkKbps > s.bitrateKbps && (s.peakGap > max(outageGap, 3*roundTrip) || s.playback.isTooSlow) {
 		return 0
 	}
 	return linkKbps

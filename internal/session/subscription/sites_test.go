@@ -30,8 +30,8 @@ func leaveSilentSite(t *testing.T) (*fixture, *transporttest.Connection) {
 
 func TestViewerOfASilentSiteDialsAnotherInTimeForALongRoundTrip(t *testing.T) {
 	f, distant := leaveSilentSite(t)
-	if resumes := transporttest.ListReceived[*protocol.Resume](distant); len(resumes) != 1 || !f.first.Closed {
-		t.Errorf("%d resumes at relay c, and relay a closed: %v; expected 1 and true", len(resumes), f.first.Closed)
+	if subscribe := getSubscribe(distant); subscribe.Paused || distant.Closed || !f.first.Closed {
+		t.Errorf("relay c got %+v; closed: c %v, a %v; expected a move from a to c", subscribe, distant.Closed, f.first.Closed)
 	}
 }
 

@@ -89,6 +89,9 @@ type Subscriber struct {
 	lag time.Duration
 	// streamRate is the latest byte rate of the subscribed tracks.
 	streamRate float64
+	// configuredRate is the byte rate of the latest video frame's StreamConfig, or 0. streamRate takes seconds to
+	// return to it after a still picture.
+	configuredRate float64
 	// startTime is that of Init or the latest Resume.
 	startTime     time.Duration
 	writeInterval time.Duration
@@ -159,6 +162,7 @@ func (s *Subscriber) HandleAck(now time.Duration, ack protocol.Ack) error {
 	}
 	if s.awaitsPing = false; ack.ByteCount > link.AckedBytes {
 		if flightTime, isRateSample := link.AddSample(now, ack, s.streamRate, s.audio.byteRate); isRateSample {
+			s.raiseRate()
 			s.updateSlowTime(flightTime)
 		}
 	}

@@ -40,6 +40,7 @@ func (s *Subscriber) selectFrame(now time.Duration, snapshot *ring.Snapshot) *ri
 		if !s.isNew(frame) {
 			continue
 		}
+		s.configuredRate = float64(frame.Config.GetTotalBitrateKbps()) * ring.BytesPerKilobit
 		s.updateStreamRate(snapshot)
 		s.hasNewerKeyframe = s.index < snapshot.KeyframeIndex
 		reason, drop := s.findDropReason(now, snapshot, frame)

@@ -13,6 +13,7 @@ const (
 	maxSilenceTimeout = 3 * time.Second
 	outageGap         = 750 * millisecond
 	maxIdleDelay      = 30 * millisecond
+	distantRoundTrip  = 150 * millisecond
 	joinPeriod        = 3 * time.Second
 )
 
@@ -53,10 +54,11 @@ func (s *simulation) getResumeKbps() int {
 	}
 	linkKbps, first, last := s.linkKbps, &s.receipts[0], &s.receipts[len(s.receipts)-1]
 	hasFallenBehind := last.getAge() > max(first.getAge(), time.Second)
-	if linkKbps == 0 && last.arrivalTime < first.arrivalTime+joinPeriod && !s.client.hasQueued && !hasFallenBehind {
+	mayClaim := last.arrivalTime < first.arrivalTime+joinPeriod || s.link.RTT > distantRoundTrip
+	if linkKbps == 0 && mayClaim && !s.client.hasQueued && !hasFallenBehind {
 		linkKbps = s.stream.bitrateKbps * 3 / 2
 	}
-	if linkKbps > s.stream.bitrateKbps && s.client.peakGap > outageGap {
+	if linkKbps > s.stream.bitrateKbps && s.client.peakGap > max(outageGap, 3*s.link.RTT) {
 		return 0
 	}
 	return linkKbps

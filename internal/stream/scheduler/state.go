@@ -41,7 +41,8 @@ func (s *Subscriber) assumeInitialState() {
 	case s.relay:
 		s.state, byteRate = stateFull, ampleRateRatio*s.streamRate
 	case previousRate > s.streamRate && !s.isJoining() && !s.referenceLost:
-		s.state, byteRate = stateFull, min(max(previousRate, fastRateRatio*s.streamRate), ampleRateRatio*s.streamRate)
+		maxRate := max(ampleRateRatio*s.streamRate, fastRateRatio*s.configuredRate)
+		s.state, byteRate = stateFull, min(max(previousRate, fastRateRatio*s.streamRate), maxRate)
 	case 0 < previousRate && previousRate < s.streamRate:
 		s.state, byteRate, s.slowTime = stateReduced, max(previousRate, estimator.MinByteRate), s.tuning.MaxSlowTime
 	default:

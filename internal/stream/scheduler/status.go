@@ -102,8 +102,8 @@ func (s *Subscriber) selectAckInterval(isCaughtUp bool) time.Duration {
 			return ampleAckInterval
 		}
 		return max(s.getAckInterval(), fullAckInterval)
-	case s.isSlow():
-		// Each acknowledgement releases the next flight.
+	case s.isSlow(), s.lag > s.tuning.KeepUpLag && s.link.Rate < s.configuredRate:
+		// Each acknowledgement releases the next flight. After a still picture, a slow link lags before it appears slow.
 		return min(s.getAckInterval(), reducedAckInterval)
 	}
 	return s.getAckInterval()
@@ -122,7 +122,8 @@ func (s *Subscriber) selectReportedRate() (rateKbps int) {
 		byteRate = min(s.meanRate, estimator.LowerBoundRatio*s.streamRate)
 	case s.transport.hasShortQueue:
 		return 0 // the first flights of a fast resumer would overflow it
-	case !isProvenFast || byteRate < reportedRate:
+	case !isProvenFast || byteRate < reportedRate,
+		reportedRate == 0 && byteRate <= s.configuredRate: // after a still picture, that would describe a slow link
 		return s.delivery.LinkKbps
 	}
 	if max(byteRate, reportedRate) < reportChangeRatio*min(byteRate, reportedRate) && byteRate > s.streamRate == (reportedRate > s.streamRate) {

@@ -80,7 +80,9 @@ type transportEstimate struct {
 	lossRatio, recentLossRatio float64
 	hasShortQueue              bool
 	// hasSlowed is the result of detectSlowdown at the latest poll.
-	hasSlowed                 bool
+	hasSlowed bool
+	// hasRandomLoss is true once a packet was lost without a queue.
+	hasRandomLoss             bool
 	latest                    TransportState
 	overflowTime, restartTime time.Duration
 	// fullQueueDelay is how long packets waited at the latest overflow.
@@ -138,6 +140,7 @@ func (s *Subscriber) SetTransportState(now time.Duration, state TransportState) 
 	transport.hasShortQueue = !s.relay && now-transport.overflowTime < overflowMemory
 	s.checkSaturation(now)
 	transport.hasSlowed = s.guardsAudio() && s.detectSlowdown(now)
+	s.raiseRate()
 	// A retransmission also waits in the queue.
 	recoveryTime := estimator.ScaleDuration(max(state.MinRoundTrip, s.tuning.ShortQueueTime), transport.lossRatio/lossPerRoundTrip)
 	recoveryTime = min(recoveryTime, maxRecoveryTime)
@@ -200,6 +203,9 @@ func (t *transportEstimate) updateLossRatios(state TransportState) {
 	t.lossRatio = addPackets(t.lossRatio, float64(min(t.latest.PacketCount, lossMemory)))
 	t.recentLossRatio = addPackets(t.recentLossRatio, recentLossMemory)
 	t.latest = state
+	if lossCount > 0 {
+		t.hasRandomLoss = t.hasRandomLoss || t.getQueueDelay() < estimator.RoundTripTolerance
+	}
 }
 
 // checkSaturation reduces a link that is saturated for a round trip, and delivers less than the stream meanwhile.

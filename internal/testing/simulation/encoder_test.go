@@ -15,6 +15,7 @@ const (
 	frameRate          = 30
 	keyframeSizeRatio  = 8
 	stillFrameSize     = 30
+	stillSizeRatio     = 0.06
 	audioFrameInterval = 20 * time.Millisecond
 	// grantRetryInterval is how often an encoder without a grant competes for the match.
 	grantRetryInterval = 300 * time.Millisecond
@@ -35,6 +36,8 @@ type streamShape struct {
 	declaredGOPMillis *int
 	// stillInterval, if not 0, is the frame interval of a still picture, whose delta frames have stillFrameSize.
 	stillInterval time.Duration
+	// Before motionAt, every frame has stillSizeRatio of its size, like those of the synthetic encoder.
+	motionAt time.Duration
 	// audioKbps, if not 0, adds an audio track, which has no encode delay.
 	audioKbps int
 	// hasBFrames replaces L1T2 with the pattern of framepattern.GetReorderedFrame.
@@ -122,6 +125,9 @@ func (e *encoder) encodeFrame() {
 		kind, sizeRatio, offset = frame.Kind, frame.SizeRatio, time.Duration(frame.OffsetFrameCount)*time.Second/frameRate
 	case e.gopIndex%2 == 1:
 		kind, sizeRatio = protocol.T1, 0.8
+	}
+	if w.now < w.motionAt {
+		sizeRatio *= stillSizeRatio
 	}
 	gopBytes := float64(e.targetKbps) * 1000 / 8 * float64(w.gopLength) / frameRate
 	size := int(gopBytes / float64(w.gopLength-1+keyframeSizeRatio) * sizeRatio * (0.7 + 0.6*w.random.Float64()))

@@ -24,7 +24,7 @@ func TestOnlyAFailoverExcusesLossOnADistantLink(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := relayFaultCase{0, maxRoundTrip + 10*time.Millisecond, maxRoundTrip + 20*time.Millisecond, 0, time.Second, false}.runWorld(1, nil)
+			w := relayFaultCase{relayCount: 0, minRoundTrip: maxRoundTrip + 10*time.Millisecond, maxRoundTrip: maxRoundTrip + 20*time.Millisecond, maxDelay: time.Second}.runWorld(1, nil)
 			v := w.viewers[0]
 			var keyframeAt time.Duration
 			for _, frame := range w.encoders[1].frames {

@@ -7,13 +7,10 @@ import (
 	"time"
 )
 
-// Real TCP shows the symptom with 1% loss. The model of TCP needs 2%.
-func TestKnownBugBP30PacketLossCostsDistantViewersFrames(t *testing.T) {
-	const relayCount, lossPercent = 3, 2
-	expectFrameLoss(t, "BP30", func(seed uint64) *world {
-		w, v := startDistantViewer(seed, relayCount, lossPercent)
-		w.runUntil(40 * time.Second)
-		v.checkCompleteness(0)
-		return w
-	})
+func TestKnownBugBP30PacketLossInADistantFailoverCostsFrames(t *testing.T) {
+	test := relayFaultCase{
+		relayCount: 1, minRoundTrip: 280 * time.Millisecond, maxRoundTrip: maxRoundTrip, rateRatio: 1.5, lossPercent: 2,
+		minDelay: 4 * time.Second, maxDelay: 6 * time.Second,
+	}
+	expectFrameLoss(t, "BP30", func(seed uint64) *world { return test.runWorld(seed, nil) })
 }

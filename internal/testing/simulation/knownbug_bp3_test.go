@@ -7,8 +7,7 @@ import (
 	"time"
 )
 
-func TestKnownBugBP3TwoRelayPausesCostDistantViewersFrames(t *testing.T) {
-	expectFrameLoss(t, "BP3", func(seed uint64) *world {
-		return relayFaultCase{2, 200 * time.Millisecond, maxRoundTrip, 4 * time.Second, 6 * time.Second, false}.runWorld(seed, nil)
-	})
+func TestKnownBugBP3TwoRelayPausesCostDistantJoinersFrames(t *testing.T) {
+	test := relayFaultCase{relayCount: 2, minRoundTrip: 200 * time.Millisecond, maxRoundTrip: maxRoundTrip, maxDelay: time.Second}
+	expectFrameLoss(t, "BP3", func(seed uint64) *world { return test.runWorld(seed, nil) })
 }

@@ -7,10 +7,7 @@ import (
 	"time"
 )
 
-func TestKnownBugBP78FailoverBeyond300MsCostsFrames(t *testing.T) {
-	expectFrameLoss(t, "BP78", func(seed uint64) *world {
-		w := relayFaultCase{1, 350 * time.Millisecond, 400 * time.Millisecond, 0, time.Second, false}.runWorld(seed, nil)
-		delete(w.violations, violationFreeze) // maxFreeze applies up to maxRoundTrip
-		return w
-	})
+func TestKnownBugBP78FailoverBeyond450MsCostsFrames(t *testing.T) {
+	test := relayFaultCase{relayCount: 1, minRoundTrip: 450 * time.Millisecond, maxRoundTrip: 500 * time.Millisecond, maxDelay: time.Second}
+	expectFrameLoss(t, "BP78", func(seed uint64) *world { return test.runWorld(seed, nil) })
 }

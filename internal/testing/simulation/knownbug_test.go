@@ -13,18 +13,9 @@ import (
 func expectFrameLoss(t *testing.T, bugID string, runSeed func(seed uint64) *world) {
 	t.Helper()
 	const knownBugSeedCount = 40
-	seeds := make([]uint64, knownBugSeedCount)
-	for index := range seeds {
-		seeds[index] = uint64(index)
-	}
-	expectFrameLossWithSeeds(t, bugID, seeds, runSeed)
-}
-
-func expectFrameLossWithSeeds(t *testing.T, bugID string, seeds []uint64, runSeed func(seed uint64) *world) {
-	t.Helper()
 	t.Parallel()
 	var failures []string
-	for _, seed := range seeds {
+	for seed := range uint64(knownBugSeedCount) {
 		for kind, example := range runSeed(seed).violations {
 			failures = append(failures, fmt.Sprintf("%s with seed %d %s", kind, seed, example))
 		}

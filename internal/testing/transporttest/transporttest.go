@@ -101,6 +101,13 @@ func (c *Connection) Send(message protocol.Message) {
 	c.network.Machine.HandleMessage(c.network.Now, c.id, protocol.Append(nil, message))
 }
 
+// SendPadding delivers a Padding message of byteCount bytes.
+func (c *Connection) SendPadding(byteCount int) {
+	message := make([]byte, byteCount)
+	message[0] = byte(protocol.TypePadding)
+	c.network.Machine.HandleMessage(c.network.Now, c.id, message)
+}
+
 // SendReceipt completes receipt, so that it covers every message so far, and delivers it.
 func (c *Connection) SendReceipt(receipt protocol.Receipt) {
 	for _, message := range c.Received {

@@ -1,39 +1,41 @@
 // Replaces a subscription's current connection, like internal/session/subscription/failover.go.
 
 import { MILLISECOND, SECOND, SourceState, toTuvaloError } from './protocol.js';
-import { MAX_GAP, RelayConnection } from './relay-connection.js';
-import { HEDGE_DELAY, RelayDialer } from './relay-dialer.js';
+import { MAX_GAP, MAX_IDLE_DELAY, RelayConnection } from './relay-connection.js';
+import { HEDGE_DELAY, PROBE_MARGIN, RelayDialer } from './relay-dialer.js';
 import { StallDetector } from './stall.js';
 import { TicketSchedule } from './ticket-schedule.js';
+import { EARLY_WARM_UP_ROUND_TRIP, getWarmUpSize, takeWarmUpSize } from './warm-up.js';
 
 /**
  * @import {Transport} from './driver.js'
+ * @import {LinkRate} from './link-rate.js'
+ * @import {PlaybackMonitor} from './playback-monitor.js'
  * @import {Endpoint, Message} from './protocol.js'
  * @import {Fault} from './relay-dialer.js'
  *
  * @typedef {object} FailoverHandler
  * @property {(connection: RelayConnection) => void} sendResume
  * @property {(now: number, connection: RelayConnection) => void} announceConnection
- * @property {() => number} getStreamKbps
- * @property {(connection: RelayConnection) => number} getFastLinkKbps
+ * @property {LinkRate} rate
+ * @property {() => PlaybackMonitor} getPlayback
  * @property {(now: number) => boolean} isRefused Whether a relay has refused the viewer as a new one.
  */
 
-/** What a new TCP connection sends in its first round trip. */
-const INITIAL_WINDOW = 14600;
-/** A standby's padding delays the frames. It is requested only if they stay younger than this. */
-const MAX_WARM_UP_AGE = 1300 * MILLISECOND;
 /** Lets a viewer notice a dead standby within 10 s. */
 const KEEPALIVE_INTERVAL = 5 * SECOND;
 /** Separates the Pings to a starved standby during a fault. */
 const MIN_PROBE_INTERVAL = 100 * MILLISECOND;
-/** An idle link delays a Pong by at most this. */
-const MAX_IDLE_DELAY = 30 * MILLISECOND;
+/**
+ * Beyond this, a handshake after the fault takes too long. A viewer that gets every frame therefore keeps a
+ * second standby, in case its relay and the first standby's fail together.
+ */
+const SECOND_STANDBY_ROUND_TRIP = 120 * MILLISECOND;
 /** The peak gap shrinks by 100 ms in every 3.2 s. */
 const GAP_DECAY_DIVISOR = 32;
 
 /**
- * One current connection and some spares, one of which stays open as the standby. When the current
+ * One current connection and some spares, one or two of which stay open as standbys. When the current
  * connection has a fault, the first spare that answers replaces it. If the current connection
  * recovers first, the fault was on the viewer's own link, and it stays.
  */
@@ -55,6 +57,9 @@ export class Failover {
   #transport;
   #handler;
   #stall = new StallDetector();
+  /** True if the previous fault was silence. The current connection had then received `#faultOffset` bytes. */
+  #followsSilence = false;
+  #faultOffset = 0;
 
   /** @param {Transport} transport @param {FailoverHandler} handler */
   constructor(transport, handler) {
@@ -77,11 +82,32 @@ export class Failover {
     connection.silent = false;
   }
 
+  /** Decides what the Subscribe of a spare asks for. @param {RelayConnection} spare */
+  openSpare(spare) {
+    spare.isStandby &&= this.fault === 'none';
+    // The Accept would be followed by a Resume, so this saves a round trip.
+    spare.isResumed = this.fault === 'silence' && this.current?.level === 'full';
+    spare.paused = !spare.isResumed;
+  }
+
   /** Returns whether the Pong waited in the queue of a silent link. @param {RelayConnection} standby @param {number} roundTrip */
   recordStandbyPong(standby, roundTrip) {
     this.dialer.recordStandbySuccess();
+    if (standby !== this.spares[0]) this.dialer.secondStandbyBackoff.count = 0;
     // After a WarmUp, a Pong may also wait behind its own padding.
     return this.fault === 'silence' && standby.needsWarmUp && roundTrip > (this.current?.clock.minRTT ?? 0) + MAX_IDLE_DELAY;
+  }
+
+  /**
+   * Takes no padding for an answer, because it may itself have delayed the current connection. The exception is
+   * padding in front of a distant standby's Pong that is due: a Resume need not wait for the rest of that slow start.
+   * @param {number} now @param {RelayConnection} connection @param {number} size
+   */
+  recordPadding(now, connection, size) {
+    connection.probe.recordPadding(now, size);
+    const roundTrip = connection.clock.minRTT;
+    const isPongDue = this.fault === 'silence' && now >= this.faultAt + roundTrip;
+    if (connection !== this.current && roundTrip > EARLY_WARM_UP_ROUND_TRIP && isPongDue) connection.heardAt = now;
   }
 
   /** @param {number} now */
@@ -89,7 +115,7 @@ export class Failover {
     this.#enforceDeadline(now);
     this.#updateFault(now);
     const successor = this.spares.find((spare) => this.#shouldPromote(spare));
-    if (successor) this.#promoteSpare(now, successor);
+    if (successor && (successor === this.spares[0] || now >= (this.#getPreferenceEnd() ?? 0))) this.#promoteSpare(now, successor);
     for (const spare of [...this.spares].reverse()) this.#maintainSpare(now, spare);
   }
 
@@ -98,6 +124,29 @@ export class Failover {
     for (let endpoint = this.dialer.takeEndpoint(now); endpoint; endpoint = this.dialer.takeEndpoint(now)) {
       this.#dialSpare(now, endpoint);
     }
+    const endpoint = this.dialer.takeSecondEndpoint(now, this.#needsSecondStandby());
+    if (!endpoint) return;
+    this.spares.push(Object.assign(new RelayConnection(this.#transport.dial(endpoint), endpoint, now), { isSecond: true }));
+  }
+
+  /** Whether the viewer has exactly one standby, which is ready, and a link with room for another. */
+  #needsSecondStandby() {
+    const { current, spares: [first] } = this;
+    if (!current || this.fault !== 'none' || this.spares.length !== 1 || this.dialer.isRelayBusy) return false;
+    const { rate } = this.#handler;
+    const isReady = first.isStandby && first.accepted && (!first.needsWarmUp || getWarmUpSize(current, rate) === 0);
+    const isFast = current.level === 'full' && rate.linkKbps > rate.bitrateKbps;
+    return isReady && isFast && current.clock.minRTT > SECOND_STANDBY_ROUND_TRIP && !current.endpoint.other_site;
+  }
+
+  /**
+   * Returns until when only the first standby may replace a faulty connection, if the second could. The first is in
+   * the viewer's site and more likely to have the match, so it wins even if its answer is slightly later.
+   */
+  #getPreferenceEnd() {
+    const [first, second] = this.spares;
+    if (this.fault === 'none' || !second?.isSecond || !this.#shouldPromote(second)) return undefined;
+    return this.faultAt + first.clock.minRTT + MAX_IDLE_DELAY;
   }
 
   /** @param {number} now @param {Endpoint} endpoint */
@@ -143,18 +192,23 @@ export class Failover {
     const silenceDeadline = this.current && !this.current.silent ? this.#stall.extendDeadline(this.current.silenceDeadline) : Infinity;
     const frameDeadline = this.current?.frameDeadline ?? Infinity;
     const answerDeadlines = this.spares.map((spare) => spare.answerDeadline);
-    return Math.min(silenceDeadline, frameDeadline, this.dialer.getDeadline(), ...answerDeadlines);
+    const preferenceEnd = this.#getPreferenceEnd() ?? Infinity;
+    return Math.min(silenceDeadline, frameDeadline, preferenceEnd, this.dialer.getDeadline(), ...answerDeadlines);
   }
 
   /**
-   * Gives the relay `answerTimeout` to send its next message. Closes the other spares, so no
-   * standby names the previous relay.
+   * Gives the relay `answerTimeout` to send its next message. Closes the other spares. Only a second
+   * standby stays until that message, because the new relay may have failed with the previous one.
    * @param {number} now @param {RelayConnection} connection @param {number} answerTimeout
    */
   makeCurrent(now, connection, answerTimeout) {
     this.spares = this.spares.filter((spare) => spare !== connection);
-    this.closeSpares();
+    for (const spare of this.spares) {
+      spare.isOutdated = spare.isSecond && spare.accepted;
+      if (!spare.isOutdated) this.closeConnection(spare);
+    }
     this.dialer.recordStandbySuccess();
+    this.dialer.secondStandbyBackoff = { count: 0, dueAt: 0 };
     this.current = Object.assign(connection, { isStandby: false, silent: false, heardAt: now, silenceDeadline: now + answerTimeout });
     this.fault = 'none';
     this.faultAt = now;
@@ -212,7 +266,20 @@ export class Failover {
       current.silent = now >= this.#stall.extendDeadline(current.silenceDeadline);
     }
     const fault = this.#findFault();
-    if (fault !== this.fault) [this.fault, this.faultAt] = [fault, now];
+    if (fault === this.fault) return;
+    [this.#followsSilence, this.#faultOffset] = [this.fault === 'silence', current?.receivedBytes ?? 0];
+    [this.fault, this.faultAt] = [fault, now];
+  }
+
+  /**
+   * Whether a starved relay has resumed from a pause, and delivers faster than the stream. Its report
+   * that it is healthy waits behind that backlog, and the next relay's frames would too.
+   * @param {RelayConnection} current
+   */
+  #isCatchingUp(current) {
+    const { bitrateKbps } = this.#handler.rate;
+    return this.#followsSilence && current.state === SourceState.STARVED && bitrateKbps > 0 &&
+      Math.floor((current.receivedBytes - this.#faultOffset) * 8 * MILLISECOND / bitrateKbps) > current.heardAt - this.faultAt;
   }
 
   /** @returns {Fault} */
@@ -230,24 +297,31 @@ export class Failover {
     } else if (spare.state >= SourceState.STARVED && (!isNeeded || !spare.isStandby)) {
       // If both relays are starved, all may be, and the next dial waits for HEDGE_DELAY.
       this.failConnection(now, spare, 'relay is starved or draining');
-    } else if (!isNeeded && (!spare.isStandby || spare !== this.spares[0])) {
+    } else if (spare.isResumed && (this.fault === 'none' || this.fault === 'state')) {
+      this.closeConnection(spare); // the cursor may have advanced
+    } else if (!isNeeded && this.#isSurplus(spare)) {
       this.closeConnection(spare);
     } else if (spare.accepted) {
       this.#probeSpare(now, spare);
     }
   }
 
+  /** Whether `spare` is of no use without a fault. @param {RelayConnection} spare */
+  #isSurplus(spare) {
+    const hasMoveSucceeded = (this.current?.heardAt ?? 0) > this.faultAt;
+    return !spare.isStandby || (spare !== this.spares[0] && !spare.isSecond) || (spare.isOutdated && hasMoveSucceeded);
+  }
+
   /** @param {number} now @param {RelayConnection} spare */
   #probeSpare(now, spare) {
     const isNeeded = this.fault !== 'none' || spare.isVoluntary;
-    const byteCount = !isNeeded && spare.needsWarmUp ? this.#getWarmUpSize(now) : 0;
-    if (byteCount > 0) {
-      spare.needsWarmUp = false;
-      this.#transport.send(spare.id, { type: 'WarmUp', byte_count: byteCount });
-    } else if ((isNeeded && this.#isProbeDue(now, spare)) || now >= spare.pingedAt + KEEPALIVE_INTERVAL) {
+    if ((isNeeded && this.#isProbeDue(now, spare)) || now >= spare.pingedAt + KEEPALIVE_INTERVAL) {
       this.#transport.send(spare.id, { type: 'Ping', client_time: now });
       spare.pingedAt = now;
       spare.answerDeadline = Math.min(spare.answerDeadline, now + KEEPALIVE_INTERVAL);
+    } else if (!isNeeded && spare.needsWarmUp && this.current) {
+      const byteCount = takeWarmUpSize(now, spare, this.current, this.#handler.rate, this.#handler.getPlayback());
+      if (byteCount > 0) this.#transport.send(spare.id, { type: 'WarmUp', byte_count: byteCount });
     }
   }
 
@@ -266,8 +340,10 @@ export class Failover {
   #shouldPromote(spare) {
     if (!spare.accepted) return false;
     if (this.fault === 'none') return spare.state === SourceState.HEALTHY && spare.isVoluntary;
-    const isBetter = this.fault === 'silence' || spare.state === SourceState.HEALTHY;
-    return !this.current || (spare.heardAt >= this.faultAt && isBetter);
+    if (!this.current) return true;
+    const isBetter = this.fault === 'silence' || (spare.state === SourceState.HEALTHY && !this.#isCatchingUp(this.current));
+    // The answer to an earlier Ping precedes the new relay's first message in the link's queue.
+    return isBetter && spare.heardAt - (spare.isOutdated ? spare.roundTrip : 0) >= this.faultAt;
   }
 
   /** @param {number} now @param {RelayConnection} spare */
@@ -277,22 +353,10 @@ export class Failover {
       this.closeConnection(this.current);
     }
     this.makeCurrent(now, spare, spare.getSilenceTimeout(this.peakGap) + spare.clock.minRTT);
-    this.#handler.sendResume(spare);
+    // A Ping to the remaining standby costs nothing, and a later one would cost frames.
+    if (this.spares.length > 0) spare.silenceDeadline = now + spare.clock.minRTT + PROBE_MARGIN;
+    if (!spare.isResumed) this.#handler.sendResume(spare);
     this.#handler.announceConnection(now, spare);
     this.#updateFault(now);
-  }
-
-  /**
-   * Returns the padding that opens a standby's congestion window to 1.5 times the stream's
-   * bitrate, or 0 if that is of no use or the link has no time for it now.
-   * @param {number} now
-   */
-  #getWarmUpSize(now) {
-    const linkKbps = this.current ? this.#handler.getFastLinkKbps(this.current) : 0;
-    if (!this.current || linkKbps === 0) return 0;
-    const roundTripMs = Math.floor(this.current.clock.minRTT / MILLISECOND);
-    const byteCount = Math.floor(this.#handler.getStreamKbps() * roundTripMs * 3 / 16) - INITIAL_WINDOW;
-    const age = now - this.current.captureTime + Math.floor(byteCount * 8 * MILLISECOND / linkKbps);
-    return byteCount > INITIAL_WINDOW && age < MAX_WARM_UP_AGE ? byteCount : 0;
   }
 }

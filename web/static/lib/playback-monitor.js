@@ -8,7 +8,7 @@ export const MAX_PICTURE_GAP = 3 * SECOND;
 const RECOVERY_PICTURE_COUNT = 5;
 /** A link that is slower than the stream soon has older pictures than this. */
 const MAX_KEEP_UP_AGE = SECOND;
-/** Within this time of the first picture, a relay has measured a fast link. Later, a missing rate means doubt. */
+/** Within this time of the first picture, a relay has measured a fast link, unless it doubts it or the picture is still. */
 const JOIN_PERIOD = 3 * SECOND;
 
 /**
@@ -23,6 +23,8 @@ export class PlaybackMonitor {
    * silence was then probably the link's own packet loss.
    */
   hasQueued = false;
+  /** Of the latest Heartbeat. Old pictures then say nothing about the link. */
+  isRelayStarved = false;
   /** The rate at which the latest keyframe's chunks followed its first. */
   keyframeKbps = 0;
   #keyframeAt = 0;
@@ -46,10 +48,13 @@ export class PlaybackMonitor {
     return this.#pictureAge > Math.max(this.#firstPictureAge, MAX_KEEP_UP_AGE);
   }
 
-  /** Whether a joiner's link has shown no sign of being slow. */
+  /** Whether the link has shown no sign of being slow. */
   get isKeepingUp() {
-    const isJoiner = this.hasPicture && this.#pictureAt < this.#firstPictureAt + JOIN_PERIOD;
-    return isJoiner && !this.hasQueued && !this.hasFallenBehind;
+    return this.hasPicture && !this.hasQueued && (this.isRelayStarved || !this.hasFallenBehind);
+  }
+
+  get isJoining() {
+    return this.#pictureAt < this.#firstPictureAt + JOIN_PERIOD;
   }
 
   markTooSlow() {

@@ -1,7 +1,8 @@
 import { ClockEstimator } from './clock.js';
-import { MILLISECOND, SECOND, SourceState } from './protocol.js';
+import { MILLISECOND, SECOND, SourceState, isVideo } from './protocol.js';
+import { PaddingProbe } from './warm-up.js';
 
-/** @import {Endpoint, Message} from './protocol.js' */
+/** @import {Chunk, Endpoint, Message} from './protocol.js' */
 
 /** The least silence that is a fault. */
 const SILENCE_TIMEOUT = 300 * MILLISECOND;
@@ -16,6 +17,8 @@ const MAX_FAST_TIMEOUT = 500 * MILLISECOND;
 export const MAX_GAP = 3 * SECOND;
 /** Exceeds the gaps that packet loss causes on a fast link. */
 export const OUTAGE_GAP = 750 * MILLISECOND;
+/** An idle link delays a Pong by at most this. */
+export const MAX_IDLE_DELAY = 30 * MILLISECOND;
 /** Beyond this, a failover without a standby loses frames. */
 export const DISTANT_ROUND_TRIP = 150 * MILLISECOND;
 /** How long a new connection may take to report that it is healthy. */
@@ -38,7 +41,14 @@ export class RelayConnection {
   isStandby = true;
   /** Marks a spare that replaces even a connection without a fault. */
   isVoluntary = false;
+  /** Marks a standby that was dialed beside another. */
+  isSecond = false;
+  /** Marks a standby whose Subscribe names the previous relay. */
+  isOutdated = false;
+  /** Marks a spare whose Subscribe had the cursor. Its frames follow its Accept. */
+  isResumed = false;
   needsWarmUp = false;
+  probe = new PaddingProbe();
   /** True if the handshake carries the Subscribe. */
   isSubscribed = false;
   /** True until the JoinAnswer, if that Subscribe asks for one. */
@@ -46,6 +56,8 @@ export class RelayConnection {
   /** @type {number} */
   state = SourceState.HEALTHY;
   clock = new ClockEstimator();
+  /** That of the latest Accept or Pong. */
+  roundTrip = 0;
   heardAt = 0;
   pingedAt = 0;
   /** A StreamConfig that arrived while the connection was a spare. @type {Message | undefined} */
@@ -59,6 +71,7 @@ export class RelayConnection {
 
   /** Of the latest video chunk. */
   captureTime = 0;
+  receivedBytes = 0;
   consumedBytes = 0;
   consumedAt = 0;
   ackInterval = 0;
@@ -74,6 +87,28 @@ export class RelayConnection {
     this.dialedAt = dialedAt;
     /** Finite while the session waits for a spare's relay. */
     this.answerDeadline = dialedAt + ANSWER_TIMEOUT;
+  }
+
+  /** @param {number} now @param {Message} accept */
+  recordAccept(now, accept) {
+    Object.assign(this, { accepted: true, state: accept.state ?? SourceState.HEALTHY, pingedAt: now, needsWarmUp: Boolean(accept.standby) });
+    this.ackInterval = (accept.ack_interval_ms ?? 0) * MILLISECOND;
+    this.standbyDelay = (accept.standby_delay_ms ?? 0) * MILLISECOND;
+    this.addClockSample(now, accept.client_time_us ?? 0, accept.server_time_us ?? 0);
+  }
+
+  /** Translates the capture time of `chunk` to the local clock. @param {number} now @param {Chunk} chunk @param {number} messageSize */
+  recordChunk(now, chunk, messageSize) {
+    chunk.capture_time = this.clock.toLocal(now, chunk.capture_time);
+    if (isVideo(chunk.kind)) this.captureTime = chunk.capture_time;
+    this.frameDeadline = Infinity;
+    this.receivedBytes += messageSize;
+  }
+
+  /** @param {number} now @param {number} sentAt @param {number} serverTime */
+  addClockSample(now, sentAt, serverTime) {
+    this.clock.addSample(sentAt, serverTime, now);
+    this.roundTrip = now - sentAt;
   }
 
   get isDistant() {

@@ -2,7 +2,7 @@
 
 import { getBackoff } from './driver.js';
 import { MILLISECOND, SECOND } from './protocol.js';
-import { DISTANT_ROUND_TRIP, MAX_GAP, OUTAGE_GAP } from './relay-connection.js';
+import { DISTANT_ROUND_TRIP, MAX_GAP, MAX_IDLE_DELAY, OUTAGE_GAP } from './relay-connection.js';
 import { FULL_TICKET_INTERVAL, TicketSchedule } from './ticket-schedule.js';
 
 /**
@@ -22,7 +22,7 @@ import { FULL_TICKET_INTERVAL, TicketSchedule } from './ticket-schedule.js';
 /** How long a spare may take before a second one is dialed. It exceeds the handshake queue of a reconnection storm. */
 export const HEDGE_DELAY = 1100 * MILLISECOND;
 /** How long a busy relay may take to answer a standby's Ping. */
-const PROBE_MARGIN = 200 * MILLISECOND;
+export const PROBE_MARGIN = 200 * MILLISECOND;
 /** The round trips from a dial until the first byte after Resume. */
 const DIAL_ROUND_TRIPS = 5;
 /** This many dials in a row have only jitter. Later ones back off, because Chromium delays WebSockets after 8 failures. */
@@ -42,6 +42,8 @@ const STANDBY_DELAY = 9 * SECOND;
 /** It applies after a Delivery with `busy`, because the other relays are about as busy. */
 const BUSY_STANDBY_DELAY = 4 * STANDBY_DELAY;
 const DISTANT_STANDBY_DELAY = 500 * MILLISECOND;
+/** A second standby waits for a random half to all of this, which doubles while it fails. */
+const SECOND_STANDBY_DELAY = 2 * SECOND;
 const MAX_STANDBY_DELAY = 72 * SECOND;
 /**
  * A standby that ends with `overloaded` counts as this many failures. Tickets spread the load
@@ -56,6 +58,8 @@ export class RelayDialer {
   tickets = new TicketSchedule();
   /** Of the latest Delivery. */
   isRelayBusy = false;
+  /** Its `dueAt` is 0 while no second standby is planned. */
+  secondStandbyBackoff = { count: 0, dueAt: 0 };
 
   #connections;
   /** @type {{endpoint: Endpoint, failedAt: number}[]} */
@@ -191,6 +195,22 @@ export class RelayDialer {
     return chosen.endpoint;
   }
 
+  /**
+   * Returns the endpoint for a second standby if one is due. It prefers the ticket's order, whose third relay
+   * is in another site if there is one.
+   * @param {number} now @param {boolean} isNeeded
+   */
+  takeSecondEndpoint(now, isNeeded) {
+    const retry = this.secondStandbyBackoff;
+    const isPlanned = isNeeded && retry.dueAt > 0;
+    if (!isPlanned) retry.dueAt = isNeeded ? now + getBackoff(SECOND_STANDBY_DELAY, MAX_STANDBY_DELAY, retry.count) : 0;
+    if (!isPlanned || now < retry.dueAt) return undefined;
+    const available = this.#candidates.filter(({ endpoint }) => now >= this.#getAvailableTime(endpoint));
+    if (available.length === 0) return undefined;
+    this.secondStandbyBackoff = { count: retry.count + 1, dueAt: 0 };
+    return available.reduce((best, candidate) => (candidate.failedAt < best.failedAt ? candidate : best)).endpoint;
+  }
+
   /** A ticket with one relay may be from a time when the others were down. @param {number} now */
   #renewSingleRelayTicket(now) {
     const { current, spares, fault } = this.#connections;
@@ -254,7 +274,9 @@ export class RelayDialer {
     // A distant relay, such as one in another site, must be dialed earlier to resume by the same time.
     const hasOtherSite = this.#candidates.some(({ endpoint }) => endpoint.other_site);
     const nextRoundTrip = hasOtherSite ? Math.max(roundTrip, DISTANT_ROUND_TRIP) : roundTrip;
-    return faultAt + Math.max(wait - DIAL_ROUND_TRIPS * nextRoundTrip, roundTrip + PROBE_MARGIN) + outage;
+    // A standby that is merely busy answers before that dial has begun its TLS handshake.
+    const margin = hasOtherSite ? MAX_IDLE_DELAY : PROBE_MARGIN;
+    return faultAt + Math.max(wait - DIAL_ROUND_TRIPS * nextRoundTrip, roundTrip + margin) + outage;
   }
 
   /**

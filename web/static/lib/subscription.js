@@ -65,8 +65,8 @@ export class Subscription {
     this.#failover = new Failover(transport, {
       sendResume: (connection) => this.#sendResume(connection),
       announceConnection: (now, connection) => this.#announceConnection(now, connection),
-      getStreamKbps: () => this.#rate.getStreamKbps(),
-      getFastLinkKbps: (connection) => this.#rate.getFastLinkKbps(connection, this.#playback),
+      rate: this.#rate,
+      getPlayback: () => this.#playback,
       isRefused: (now) => this.isFull && !this.#playback.isPlaying(now),
     });
   }
@@ -154,7 +154,8 @@ export class Subscription {
     if (this.#failover.current && connection.isSubscribed) {
       this.#failover.closeConnection(connection);
     } else if (this.#failover.current) {
-      connection.isStandby &&= this.#failover.fault === 'none';
+      this.#failover.openSpare(connection);
+      this.#playback.hasQueued ||= connection.isResumed;
     } else {
       // A slow handshake is the first evidence of a slow link or a busy relay.
       this.#failover.makeCurrent(now, connection, Math.max(HEDGE_DELAY, now - connection.dialedAt));
@@ -177,8 +178,14 @@ export class Subscription {
   /** @param {number} now @param {number} id @param {Bytes} bytes */
   handleMessage(now, id, bytes) {
     const connection = this.#failover.findConnection(id);
-    // Padding is no answer: it may itself have delayed the current connection.
-    if (!connection || bytes[0] === TYPE_NUMBERS.Padding) return;
+    if (!connection) return;
+    if (bytes[0] === TYPE_NUMBERS.Padding) this.#failover.recordPadding(now, connection, bytes.length);
+    else this.#receiveMessage(now, connection, bytes);
+    this.tick(now);
+  }
+
+  /** @param {number} now @param {RelayConnection} connection @param {Bytes} bytes */
+  #receiveMessage(now, connection, bytes) {
     this.#failover.recordMessage(now, connection);
     try {
       const message = parseMessage(bytes);
@@ -194,7 +201,6 @@ export class Subscription {
     } catch (error) {
       this.#failover.failConnection(now, connection, error);
     }
-    this.tick(now);
   }
 
   /** @param {number} now @param {number} id @param {unknown} error */
@@ -229,9 +235,7 @@ export class Subscription {
     if (isLastChunk(chunk) && !canFollowCursor(this.#cursor, chunk)) {
       throw new Error(`frame ${chunk.sequence} is out of order or undecodable at cursor ${JSON.stringify(this.#cursor)}`);
     }
-    chunk.capture_time = connection.clock.toLocal(now, chunk.capture_time);
-    if (isVideo(chunk.kind)) connection.captureTime = chunk.capture_time;
-    connection.frameDeadline = Infinity;
+    connection.recordChunk(now, chunk, messageSize);
     this.#handler.handleChunk(chunk, (consumedAt) => {
       connection.consumedBytes += messageSize;
       connection.consumedAt = consumedAt;
@@ -258,7 +262,7 @@ export class Subscription {
         this.#recordHeartbeat(now, connection, /** @type {Message & FrameID} */ (message));
         break;
       case 'Pong':
-        connection.clock.addSample(message.client_time, message.server_time, now);
+        connection.addClockSample(now, message.client_time, message.server_time);
         if (connection.isStandby) this.#playback.hasQueued = this.#failover.recordStandbyPong(connection, now - message.client_time);
         break;
       case 'Delivery':
@@ -301,10 +305,7 @@ export class Subscription {
 
   /** @param {number} now @param {RelayConnection} connection @param {Message} accept */
   #receiveAccept(now, connection, accept) {
-    Object.assign(connection, { accepted: true, state: accept.state ?? SourceState.HEALTHY, pingedAt: now, needsWarmUp: Boolean(accept.standby) });
-    connection.ackInterval = (accept.ack_interval_ms ?? 0) * MILLISECOND;
-    connection.standbyDelay = (accept.standby_delay_ms ?? 0) * MILLISECOND;
-    connection.clock.addSample(accept.client_time_us ?? 0, accept.server_time_us ?? 0, now);
+    connection.recordAccept(now, accept);
     if (connection === this.#failover.current) this.#announceConnection(now, connection);
     // A joiner's standby is this late only behind a queue.
     else this.#playback.hasQueued = this.#failover.fault === 'silence';
@@ -314,6 +315,7 @@ export class Subscription {
   #recordHeartbeat(now, connection, heartbeat) {
     connection.state = heartbeat.state;
     if (connection !== this.#failover.current || connection.paused) return;
+    this.#playback.isRelayStarved = heartbeat.state === SourceState.STARVED;
     this.#playback.recordHeartbeat(now, heartbeat, connection.level);
   }
 
@@ -385,7 +387,7 @@ export class Subscription {
   }
 
   #getResumeFields() {
-    return { cursor: this.#cursor, link_kbps: this.#rate.getResumeKbps(this.#playback, this.#failover.peakGap) };
+    return { cursor: this.#cursor, link_kbps: this.#rate.getResumeKbps(this.#failover, this.#playback) };
   }
 
   /** @param {TuvaloError} [error] */
