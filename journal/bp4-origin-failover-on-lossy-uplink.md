@@ -24,3 +24,5 @@ The model's uplink tests ran with 1,200 seeds, and the expected failure of BP4 w
 No variant gains more than the noise, so none was kept. Every failing link has a round trip of over 120 ms. In three traced failovers with
 CUBIC, the new connection carried about half of the stream's bitrate for 3 s. In one with bbr and a short queue, it stalled twice.
 The publisher cannot send faster than TCP lets it, and a browser cannot choose the algorithm. Spreading the backlog over several connections is left to try.
+
+With the [test of the active path](slow-path-to-an-origin.md), the expected failure has 2 of its 100 seeds. That test cannot help, because it waits 3 s after a move and needs a second working origin.

@@ -24,7 +24,8 @@ video at every move, which [slow uplinks](encoder-uplinks.md) cannot afford. If 
 | The larger of the two, with late timers limited to the time for which the cores were idle | Chosen |
 
 Competition within a machine follows from the load, and admission already measures it. The price of leaving it out is that SIGSTOP on a saturated machine goes unnoticed.
-That happened to the origin and the archive node in one run of `slow_hosts` on 20 cores, which lost no frame.
+That happened to the origin and the archive node in both runs of `slow_hosts` on 20 cores. At first the idle time also limited the share that decides on a handover.
+On a machine that was three quarters busy, an origin that lost 53% then kept most of its matches, so only the verdict has that limit now.
 
 The verdict needs a fifth of 5 s without the two worst samples, so that a pause is none. With 55 to 80% stolen it came after 2 to 4 s.
 The node states it itself, in its membership entry, because relays need it for their trees. The thresholds of 20 and 35% come from the peak's
@@ -43,7 +44,10 @@ A standby is busy at a utilization of 1, or when all its links to the archive la
 
 ## Results
 
-These runs have simulated links, and 8 to 10 shared cores. Each is one run, and none missed a frame or failed to save one.
+`slow_hosts` passed on 32 shared cores, with a worst freeze of 680 ms and a p99 save latency of 242 ms. On 20 cores it met its expectations twice, but the load generator
+fell behind, as in the run with the 21 frames. Unlike that run, these three include the relay's [requests to its viewers](../docs/overload.md).
+
+The following runs have simulated links, and 8 to 10 shared cores. Each is one run, and none missed a frame or failed to save one.
 
 | Faults | Figure | Before | After |
 |---|---|---|---|
@@ -53,6 +57,7 @@ These runs have simulated links, and 8 to 10 shared cores. Each is one run, and 
 | | Worst freeze | 445 ms | 640 ms |
 | 160 matches. One origin is killed, and a survivor then loses 80% | The survivor is empty after | | 9 s |
 | | Worst freeze | | 365 ms |
+| 1,900 viewers. Twice, a relay and an origin lose 30 to 80% together, in stalls of up to 500 ms | Worst freeze | | 558 ms |
 
 The 9 s include 5 s for which the encoders waited to ask for a third origin again. Their first request came before the coordinators knew of the kill.
 Two stalling archive nodes of five handed over 11 matches in 17 s.

@@ -57,7 +57,7 @@ func (m *HostMonitor) Run(ctx context.Context, logger *slog.Logger) {
 			continue
 		}
 		times, wasStalling := meter.ReadCPUTimes(), m.GetStatus().IsStalling
-		m.addSample(now, times.getHostShareSince(earlier, now.Sub(readAt), ReadCoreCount))
+		m.addSample(now, times.getHostSampleSince(earlier, now.Sub(readAt), ReadCoreCount))
 		earlier, readAt = times, now
 		if status := m.GetStatus(); status.IsStalling && !wasStalling {
 			logger.Warn("the host withholds CPU time; other nodes take over", "withheld_percent", int(100*status.WithheldShare))
@@ -67,22 +67,29 @@ func (m *HostMonitor) Run(ctx context.Context, logger *slog.Logger) {
 	}
 }
 
-// getHostShareSince returns the withheld share, without the time that this process or others of the same
-// kernel have used. Such competition follows from the load, and each role's admission measures it.
-func (t CPUTimes) getHostShareSince(earlier CPUTimes, elapsed time.Duration, readCoreCount func() float64) float64 {
+// hostSample holds two shares of an interval. Neither has the time that the process itself has used.
+type hostSample struct {
+	withheld float64
+	// unexplained also lacks what other processes of the same kernel may have taken. Such competition
+	// follows from the load, and each role's admission measures it.
+	unexplained float64
+}
+
+func (t CPUTimes) getHostSampleSince(earlier CPUTimes, elapsed time.Duration, readCoreCount func() float64) hostSample {
 	withheld, stolen := t.GetWithheldSharesSince(earlier, elapsed)
 	if withheld == stolen {
-		return stolen
+		return hostSample{stolen, stolen}
 	}
 	ownShare, _ := t.GetSharesSince(earlier, elapsed, readCoreCount())
 	usedSeconds := t.cores.tasks + t.cores.interrupts - earlier.cores.tasks - earlier.cores.interrupts
-	return max(stolen, min(withheld, 1-ownShare, 1-GetRatio(usedSeconds, t.cores.count)/elapsed.Seconds()))
+	withheld, idleShare := min(withheld, 1-ownShare), 1-GetRatio(usedSeconds, t.cores.count)/elapsed.Seconds()
+	return hostSample{withheld: max(stolen, withheld), unexplained: max(stolen, min(withheld, idleShare))}
 }
 
-func (m *HostMonitor) addSample(now time.Time, withheldShare float64) {
-	m.filter.AddSample(withheldShare)
+func (m *HostMonitor) addSample(now time.Time, sample hostSample) {
+	m.filter.AddSample(sample.withheld)
 	copy(m.samples[1:], m.samples[:])
-	m.samples[0] = withheldShare
+	m.samples[0] = sample.unexplained
 	var sum float64
 	for _, sample := range slices.Sorted(slices.Values(m.samples[:]))[:hostSampleCount-ignoredSampleCount] {
 		sum += sample
