@@ -31,17 +31,21 @@ type Link struct {
 	SustainedRate, periodRate float64
 	periodOffset              uint64
 	periodTime                time.Duration
+	// PeakRate is the highest SustainedRate.
+	PeakRate float64
 	// RoundTrip is that of a message of no size on an idle link.
 	RoundTrip time.Duration
 	// Jitter is the mean time by which acknowledgements are read later than predicted.
 	Jitter time.Duration
+	// ReadDelay is the part of Jitter between an acknowledgement's earliest arrival and its reading.
+	ReadDelay time.Duration
 	// RecoveryTime is how long retransmissions may hold up a byte.
 	RecoveryTime time.Duration
 	// extraMemory is added to RateMemory.
 	extraMemory time.Duration
 
-	// smallWriteTime is for how long only small writes have been acknowledged.
-	smallWriteTime time.Duration
+	// unmeasuredTime is for how long only small writes have been acknowledged, or the length of an outage.
+	unmeasuredTime time.Duration
 	// RemeasureTime is when a sample last replaced an outdated rate.
 	RemeasureTime time.Duration
 
@@ -125,8 +129,8 @@ func (e *Link) GetMinSampleSize(streamRate float64) int {
 	return max(e.tuning.MinSampleBytes, int(streamRate*e.tuning.MinSampleTime.Seconds()))
 }
 
-// IsRateOutdated reports whether only small writes have been acknowledged for a long time.
-func (e *Link) IsRateOutdated() bool { return e.smallWriteTime > e.tuning.MaxRateAge }
+// IsRateOutdated reports whether no sample has measured the rate for a long time.
+func (e *Link) IsRateOutdated() bool { return e.unmeasuredTime > e.tuning.MaxRateAge }
 
 // HasRateSample is false while Rate is an assumption.
 func (e *Link) HasRateSample() bool { return e.SampleTime != DistantPast }

@@ -53,7 +53,7 @@ type Parameters struct {
 	// finds no queue, it measures the jitter, and is only a lower bound of the rate.
 	MinSampleBytes int
 	MinSampleTime  time.Duration
-	// The rate is outdated after small writes for MaxRateAge.
+	// The rate is outdated after small writes for MaxRateAge, and after a longer outage of a slow link.
 	MaxRateAge time.Duration
 	// HandshakeTolerance is RoundTripTolerance for the handshake, and includes a chunk's transfer.
 	HandshakeTolerance time.Duration

@@ -51,15 +51,18 @@ func (e *Link) AddSample(now time.Duration, ack protocol.Ack, streamRate, audioR
 		}
 	}
 	minRate := MinByteRate
-	if hasVideo && e.log.findLargestWrite(ack.ByteCount) < e.GetMinSampleSize(streamRate) {
-		if e.smallWriteTime += arrival - previousArrival; sample.duration < e.RoundTrip+MinQueueDelay {
+	switch {
+	case hasVideo && e.log.findLargestWrite(ack.ByteCount) < e.GetMinSampleSize(streamRate):
+		if e.unmeasuredTime += arrival - previousArrival; sample.duration < e.RoundTrip+MinQueueDelay {
 			minRate = e.Rate
 		}
-	} else {
-		if e.IsRateOutdated() { // the link may have changed unnoticed, so only this sample counts
-			delay, outage, e.byteSum, e.busySeconds, e.RemeasureTime = 0, 0, 0, 0, now
-		}
-		e.smallWriteTime = 0
+	case e.IsRateOutdated(): // the link may have changed unnoticed, so only this sample counts
+		delay, outage, e.byteSum, e.busySeconds, e.RemeasureTime, e.unmeasuredTime = 0, 0, 0, 0, now, 0
+	case outage > e.tuning.MaxRateAge && e.Rate < streamRate && ack.ByteCount < e.videoEndOffset:
+		// Only the next sample can distinguish an outage from a lasting slowdown.
+		delay, outage, e.unmeasuredTime = 0, delay, outage
+	default:
+		e.unmeasuredTime = 0
 	}
 	elapsed := arrival - previousArrival - outage
 	flightTime = max(min(elapsed, arrival-e.GetFlightStart(now)), 0)
@@ -68,7 +71,8 @@ func (e *Link) AddSample(now time.Duration, ack protocol.Ack, streamRate, audioR
 	e.updateRates(now, ack.ByteCount, byteCount, streamRate, minRate)
 
 	delay = min(max(delay, 0)+readDelay, e.tuning.MaxSampleDelay)
-	e.Jitter = delay + ScaleDuration(e.Jitter-delay, getRetention(e.tuning.JitterMemory, elapsed))
+	retention, readDelay = getRetention(e.tuning.JitterMemory, elapsed), min(readDelay, e.tuning.MaxSampleDelay)
+	e.Jitter, e.ReadDelay = delay+ScaleDuration(e.Jitter-delay, retention), readDelay+ScaleDuration(e.ReadDelay-readDelay, retention)
 
 	e.SampleTime = arrival
 	e.removeAcknowledged(ack.ByteCount, arrival)
@@ -101,6 +105,7 @@ func (e *Link) updateRates(now time.Duration, endOffset uint64, byteCount int, s
 	e.SustainedRate, e.periodRate = min(e.SustainedRate, e.Rate), min(e.periodRate, e.Rate)
 	if float64(endOffset-e.periodOffset) > streamRate*e.tuning.BurstTime.Seconds() || now-e.periodTime > e.tuning.MaxPeriodTime {
 		e.SustainedRate, e.periodRate, e.periodOffset, e.periodTime = e.periodRate, e.Rate, endOffset, now
+		e.PeakRate = max(e.PeakRate, e.SustainedRate)
 	}
 	e.raiseRoundTrip(streamRate)
 }

@@ -66,9 +66,6 @@ type Parameters struct {
 	T1Cost   time.Duration
 	// A reduced link that lags by at most MaxTailLag finishes its GOP.
 	MaxTailLag time.Duration
-	// MinOmissionGain is the link time that omitting a keyframe must gain, because
-	// the next keyframe then cannot be omitted.
-	MinOmissionGain time.Duration
 
 	// A link is measured once it has acknowledged MeasuredTime of the stream, or more if its rate ratio is below 2.
 	MeasuredTime time.Duration
@@ -91,9 +88,6 @@ type Parameters struct {
 	FullQueueTime    time.Duration
 	ReducedQueueTime time.Duration
 	ShortQueueTime   time.Duration
-	// A reduced link queues at least MinReducedQueueTime and the jitter that retransmissions do not
-	// explain, so that a late driver does not leave it idle.
-	MinReducedQueueTime time.Duration
 	// On a narrow link, estimator.MinFlightSize adds at most MinWindowQueueTime to the response time, because
 	// more would overflow the queue.
 	MinWindowQueueTime time.Duration
@@ -126,10 +120,9 @@ var DefaultParameters = Parameters{
 	MinBucketRateRatio:  0.25,
 	MaxRiseRatio:        1.3,
 
-	T1Budget:        930 * time.Millisecond,
-	T1Cost:          500 * time.Millisecond,
-	MaxTailLag:      400 * time.Millisecond,
-	MinOmissionGain: 250 * time.Millisecond,
+	T1Budget:   1300 * time.Millisecond,
+	T1Cost:     800 * time.Millisecond,
+	MaxTailLag: 400 * time.Millisecond,
 
 	MeasuredTime:        time.Second,
 	MaxBurstTime:        2 * time.Second,
@@ -139,12 +132,11 @@ var DefaultParameters = Parameters{
 	MaxSlowTime:         8 * time.Second,
 	RelayReducedLag:     1500 * time.Millisecond,
 
-	ProbingQueueTime:    170 * time.Millisecond,
-	FullQueueTime:       700 * time.Millisecond,
-	ReducedQueueTime:    135 * time.Millisecond,
-	ShortQueueTime:      80 * time.Millisecond,
-	MinReducedQueueTime: 110 * time.Millisecond,
-	MinWindowQueueTime:  150 * time.Millisecond,
-	KeyframeWindowGain:  1.5,
-	RoundTripLifetime:   10 * time.Second,
+	ProbingQueueTime:   170 * time.Millisecond,
+	FullQueueTime:      700 * time.Millisecond,
+	ReducedQueueTime:   125 * time.Millisecond,
+	ShortQueueTime:     80 * time.Millisecond,
+	MinWindowQueueTime: 150 * time.Millisecond,
+	KeyframeWindowGain: 1.5,
+	RoundTripLifetime:  10 * time.Second,
 }

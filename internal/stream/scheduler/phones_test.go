@@ -26,27 +26,31 @@ func drawSteadyLink(lowKbps, highKbps float64) func(generator) link.Profile {
 	}
 }
 
+func (g generator) drawOutageLink() link.Profile {
+	return link.Profile{RTT: g.drawMillis(60, 160), Queue: 800 * millisecond, Phase: g.drawMillis(0, 17_500), Steps: []link.Step{
+		{Duration: 6 * time.Second, RateKbps: g.drawRate(1500, 3500)}, {Duration: 4 * time.Second, RateKbps: g.drawRate(600, 1400)},
+		{Duration: 2500 * millisecond}, {Duration: 5 * time.Second, RateKbps: g.drawRate(900, 2400)},
+	}}
+}
+
 type phoneLink struct {
-	name     string
-	drawLink func(generator) link.Profile
+	name         string
+	drawLink     func(generator) link.Profile
+	reducedDelay time.Duration
 }
 
 // phoneLinks are those of main_job.yaml, slow_phones.yaml and the playback benchmark.
 var phoneLinks = []phoneLink{
-	{"broadband", func(g generator) link.Profile {
+	{name: "broadband", drawLink: func(g generator) link.Profile {
 		return link.NewConstant(g.drawRate(50_000, 150_000), g.drawMillis(10, 50), 50*millisecond)
 	}},
-	{"outages", func(g generator) link.Profile {
-		return link.Profile{RTT: g.drawMillis(60, 160), Queue: 800 * millisecond, Phase: g.drawMillis(0, 17_500), Steps: []link.Step{
-			{Duration: 6 * time.Second, RateKbps: g.drawRate(1500, 3500)}, {Duration: 4 * time.Second, RateKbps: g.drawRate(600, 1400)},
-			{Duration: 2500 * millisecond}, {Duration: 5 * time.Second, RateKbps: g.drawRate(900, 2400)},
-		}}
-	}},
-	{"rate_2000", drawSteadyLink(1850, 2100)},
-	{"rate_1300", drawSteadyLink(1250, 1450)},
-	{"rate_800", drawSteadyLink(700, 900)},
-	{"rate_500", drawSteadyLink(450, 550)},
-	{"slowdown", func(g generator) link.Profile {
+	{name: "outages", drawLink: generator.drawOutageLink},
+	{name: "outages_late_driver", drawLink: generator.drawOutageLink, reducedDelay: 80 * millisecond},
+	{name: "rate_2000", drawLink: drawSteadyLink(1850, 2100)},
+	{name: "rate_1300", drawLink: drawSteadyLink(1250, 1450)},
+	{name: "rate_800", drawLink: drawSteadyLink(700, 900)},
+	{name: "rate_500", drawLink: drawSteadyLink(450, 550)},
+	{name: "slowdown", drawLink: func(g generator) link.Profile {
 		return link.Profile{RTT: g.drawMillis(40, 100), Queue: 3 * time.Second, Steps: []link.Step{
 			{Duration: g.drawMillis(12_000, 14_000), RateKbps: 8000}, {Duration: 12 * time.Second, RateKbps: 250}, {Duration: time.Minute, RateKbps: 8000},
 		}}
@@ -64,7 +68,7 @@ func simulatePhoneLink(t testing.TB, phone phoneLink, streamCount uint64) (group
 			stream, g := recordStream(streamOptions{seed: seed, duration: 40 * time.Second}), generator{rand.New(rand.NewPCG(seed, 8))}
 			for range viewerCount {
 				viewer := g.drawStandbyViewer(phone.drawLink(g), tcplink.Config{})
-				viewer.obeysDeadlines = true
+				viewer.obeysDeadlines, viewer.reducedDelay = true, phone.reducedDelay
 				result, measured := simulateViewer(stream, viewer), stream.listMeasuredFrames(10*time.Second)
 				if result.err != nil {
 					return fmt.Errorf("seed %d: %w", seed, result.err)
@@ -118,9 +122,15 @@ func TestSlowJoinersKeepACachedKeyframeThatFits(t *testing.T) {
 	}
 }
 
-func TestNarrowLinksKeepTheirKeyframesOnceOverflowsHaveEnded(t *testing.T) {
-	if actual := simulatePhones(t, "rate_500")["base_efficiency"]; actual < 0.55 {
-		t.Errorf("the base efficiency is %.2f; expected at least 0.55", actual)
+func TestNarrowLinksKeepTheirKeyframes(t *testing.T) {
+	if actual := simulatePhones(t, "rate_500")["base_efficiency"]; actual < 0.75 {
+		t.Errorf("the base efficiency is %.2f; expected at least 0.75", actual)
+	}
+}
+
+func TestPhonesOfALateDriverKeepTheirFrames(t *testing.T) {
+	if actual := simulatePhones(t, "outages_late_driver")["frame_efficiency"]; actual < 0.785 {
+		t.Errorf("the frame efficiency is %.3f; expected at least 0.785", actual)
 	}
 }
 

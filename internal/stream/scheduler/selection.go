@@ -93,7 +93,8 @@ func (s *Subscriber) shouldSkipToKeyframe(now time.Duration, snapshot *ring.Snap
 	if addedLag := oldTime - (keyframe.CaptureTime - frame.CaptureTime); addedLag > max(slack, 0) {
 		oldTime = estimator.ScaleDuration(oldTime, float64(slack)/float64(addedLag))
 	}
-	return frame.Kind == protocol.Keyframe || oldTime < newTime+s.tuning.MinOmissionGain
+	// An omitted keyframe lengthens the freeze by up to a GOP, and the next one cannot be omitted.
+	return frame.Kind == protocol.Keyframe || oldTime < newTime+snapshot.KeyframeInterval/3
 }
 
 // isKeyframeDue reports whether a lagging link stays busy until the next periodic keyframe, which more bytes would delay.
@@ -108,7 +109,9 @@ func (s *Subscriber) shouldShedT1(now time.Duration, snapshot *ring.Snapshot, fr
 	if frame.Kind == protocol.T2 {
 		cost *= 2 // T1 frames go first, because they halve the gaps evenly
 	}
-	return s.chunkIndex == 0 && s.getLag(now, frame) > max(s.tuning.T1Budget-cost, estimator.MinQueueDelay) || !s.arrivesInTime(now, frame)
+	// A late driver adds up to twice its mean delay. Shedding cannot shorten that, and would leave the link idle.
+	lag := s.getLag(now, frame) - 2*s.link.ReadDelay
+	return s.chunkIndex == 0 && lag > max(s.tuning.T1Budget-cost, estimator.MinQueueDelay) || !s.arrivesInTime(now, frame)
 }
 
 func (s *Subscriber) recordDrop(now time.Duration, frame *ring.Frame, reason DropReason) {

@@ -38,6 +38,8 @@ type conditions struct {
 	// ackReadTick is the same for reading the acknowledgements of a subscriber
 	// that is caught up.
 	driverTick, ackReadTick time.Duration
+	// reducedDelay is how long a driver without spare CPU lets a viewer that loses frames wait for each run.
+	reducedDelay time.Duration
 	// jitter is the upper bound of a uniform extra delay of each record, and
 	// uplinkJitter that of each acknowledgement.
 	jitter, uplinkJitter time.Duration
@@ -177,6 +179,9 @@ func (s *simulation) runConnection(now, end time.Duration) time.Duration {
 	s.ackTime, s.firstAckTime, s.lastAckTime, s.viewerAckSpacing = Never, Never, estimator.DistantPast, InitialAckInterval
 	for s.err == nil {
 		serverTime := min(s.getDriverWakeTime(), s.getAckReadTime())
+		if serverTime < link.Never && s.status.Delivery.Level != protocol.LevelFull {
+			serverTime += s.reducedDelay
+		}
 		serverTime = deferPast(roundUp(max(serverTime, now), s.driverTick), s.driverPauses)
 		receiveTime, tcpTime := deferPast(s.downlink.getArrivalTime(), s.readPauses), min(s.downlink.WakeTime(), s.uplink.WakeTime())
 		ackTime := deferPast(roundUp(s.ackTime, s.ackTick), s.readPauses)

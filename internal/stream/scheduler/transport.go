@@ -258,7 +258,12 @@ func (t *transportEstimate) showsQueue() bool { return t.getQueueDelay() > estim
 
 // isSenderLimited reports whether TCP holds bytes back although the path shows neither a missing segment nor a queue.
 func (t *transportEstimate) isSenderLimited() bool {
-	return t.latest.UnsentBytes > 0 && t.latest.HeldBytes == 0 && t.latest.RoundTrip-t.latest.MinRoundTrip < estimator.RoundTripTolerance
+	return t.latest.UnsentBytes > 0 && t.latest.HeldBytes == 0 && !t.hasQueue()
+}
+
+// hasQueue reports whether packets wait on the path at all, at any distance.
+func (t *transportEstimate) hasQueue() bool {
+	return t.latest.RoundTrip-t.latest.MinRoundTrip >= estimator.RoundTripTolerance
 }
 
 func (t *transportEstimate) isOverflowing() bool {

@@ -11,14 +11,18 @@ import (
 // canSendChunk keeps a frame incomplete until it is predicted to arrive in time, so that it can be abandoned.
 func (s *Subscriber) canSendChunk(now time.Duration, frame *ring.Frame) bool {
 	link := &s.link
+	// An idle link gets two chunks, because the sample of one cannot distinguish a low rate from a long round trip.
+	// Audio measures the round trip itself, and would wait behind both.
+	wasIdle := link.HasRateSample() && s.audio.byteRate == 0 && link.GetOldestSendTime(now) == now
+	isInFirstPair := wasIdle && link.CountBytesInFlight() <= frame.ChunkSize && s.chunkIndex < frame.ChunkCount-1
+	if sendTime := s.getPacedSendTime(frame); now < sendTime && !isInFirstPair {
+		s.wakeTime = min(s.wakeTime, sendTime)
+		return false
+	}
 	if s.chunkIndex < frame.ChunkCount-1 {
 		if s.onlyDelaysAudio(now, frame) {
 			return false
 		}
-		// An idle link gets two chunks, because the sample of one cannot distinguish a low rate from a long round trip.
-		// Audio measures the round trip itself, and would wait behind both.
-		wasIdle := link.HasRateSample() && s.audio.byteRate == 0 && link.GetOldestSendTime(now) == now
-		isInFirstPair := wasIdle && link.CountBytesInFlight() <= frame.ChunkSize
 		return isInFirstPair || s.hasWindow(now, frame.Kind == protocol.Keyframe)
 	}
 	slowStartTime := estimator.ScaleDuration(link.GetResponseTime(), s.tuning.SlowStartRoundTrips)
@@ -37,7 +41,20 @@ func (s *Subscriber) canSendChunk(now time.Duration, frame *ring.Frame) bool {
 	return s.hasWindow(now, false) && s.arrivesInTime(now, frame)
 }
 
-// awaitsRateSample reports whether frame ends a still picture, and a write in flight will replace the outdated rate.
+// getPacedSendTime returns when a narrow link is about to become idle. A window of whole chunks, each of which
+// takes that link longer than the queue that it needs, would overflow an ordinary queue.
+func (s *Subscriber) getPacedSendTime(frame *ring.Frame) time.Duration {
+	link := &s.link
+	chunkSize := min(frame.ChunkSize, s.countRemainingBytes(frame))
+	// A queue has a fixed size in bytes, so only a link that has always been narrow needs this.
+	isNarrow := estimator.DivideByRate(chunkSize, max(link.Rate, link.PeakRate)) > estimator.MinQueueDelay
+	if s.state != stateReduced || !isNarrow || !s.transport.hasQueue() || !link.HasVideoInFlight() {
+		return estimator.DistantPast
+	}
+	return link.PredictOffsetArrival(link.SentBytes, link.Rate) - link.RoundTrip - link.Jitter - estimator.RoundTripTolerance
+}
+
+// awaitsRateSample reports whether frame follows a still picture or an outage, and a write in flight will replace the outdated rate.
 func (s *Subscriber) awaitsRateSample(frame *ring.Frame) bool {
 	link := &s.link
 	return link.IsRateOutdated() && min(frame.MessageBytes, link.GetLargestWriteSize()) >= link.GetMinSampleSize(s.streamRate)
@@ -88,13 +105,16 @@ func (s *Subscriber) getWindow(isProbe bool) float64 {
 	case s.transport.hasShortQueue:
 		queueTime, gain = s.tuning.ShortQueueTime+s.writeInterval, max(s.getMinPacingRate()/link.Rate, 1)
 	case s.state == stateReduced || !s.relay && s.transport.showsQueue() || s.guardsAudio() && s.isSlow():
-		queueTime = max(s.tuning.ReducedQueueTime, s.tuning.MinReducedQueueTime+link.Jitter-link.RecoveryTime) + s.writeInterval
+		queueTime = s.tuning.ReducedQueueTime + s.writeInterval
 		if isProbe && s.state == stateReduced {
 			gain = s.tuning.KeyframeWindowGain
 		}
 	case s.state == stateProbing:
 		// Two more round trips leave room for TCP's slow start.
 		queueTime = min(s.tuning.ProbingQueueTime+link.Jitter+2*link.RoundTrip+s.writeInterval, s.tuning.FullQueueTime)
+	}
+	if s.state == stateReduced {
+		queueTime += link.ReadDelay // a late driver must not leave the link idle
 	}
 	return max(gain*link.Rate*(link.RoundTrip+queueTime).Seconds(), s.getMinWindow())
 }
