@@ -79,6 +79,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [A failover in a viewer's first seconds](joiner-failover.md)
 - [Joining in one connection](join-in-one-connection.md)
 - [First pictures and keyframes on slow links](slow-joiners.md)
+- [More frames for phones](phones-efficiency.md)
 - [8,000 viewers at once](reconnection-storm.md)
 - [The publisher's standby on a lossy uplink](publisher-standby.md)
 
