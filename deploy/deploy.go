@@ -11,7 +11,7 @@ import (
 )
 
 // ReceiveBatchInterval is the gro_flush_timeout of receive-batches.rules.
-const ReceiveBatchInterval = 4 * time.Millisecond
+const ReceiveBatchInterval = 2 * time.Millisecond
 
 //go:embed sysctl.conf
 var sysctlFile string
