@@ -29,3 +29,13 @@ and the utilization took 3 s to follow. The averages are now rescaled.
 
 One relay core has 1,000 mixed viewers on kernel links, and loses 70% of its time in stalls of up to 150 ms. Two other relays have room.
 In one run it had 429 viewers 1.7 s after the first stall, and then kept about 400 at a utilization of 0.8. No fast viewer missed a frame, and the longest freeze was 870 ms.
+
+| Further runs, one each | Fast frames missed | Their longest freeze |
+|---|---|---|
+| The quota of a relay with 900 viewers falls from 1 to 0.3 cores for 6 s. About 400 move | 0 | 284 ms |
+| Both of two relays, with 800 viewers each, lose 65% for 11 s | 0 | 926 ms |
+
+In the second, the relays passed about a third of the viewers back and forth, because each accepts a moving viewer up to a utilization of 1.1. Their utilizations stayed between 0.7 and 0.9.
+Refusing those viewers was not tried: each would dial several more times before the request ends.
+
+None of these results has a run of the earlier code beside it.
