@@ -28,6 +28,16 @@ The earlier attempt had changed what happens after that handshake, and so could 
 
 A standby whose relay is beyond a utilization of 1.1 now answers `starved`. A viewer that still has a source, such as one that was asked to move, then stays where it is.
 
+## Beyond the capacity
+
+The run above already exceeded it slightly: the survivor refused or shed about 300 viewers, apparently all of them phones, which had resumed last.
+With 2,400 viewers it took 2,150, refused about 250 at their Resume, and shed about 420 between 2 and 3.5 s after the kill. Fast viewers missed 66,735 frames.
+It had 2,040 again 10 s later, so it shed too many: viewers that are equally far behind time out together. A lower limit for a Resume would have been right in this run.
+It was not adopted, because the estimate for 1,000 viewers varied between 0.48 and 0.62 on a steady relay, and it would refuse viewers who fit in other runs.
+New viewers waited up to 10 s for any answer meanwhile, because the handshakes' queue stayed at its limit.
+
+`main_job` with 5,000 viewers refused nobody, and its fast viewers missed no frame, at a p99 of 160 ms. `a51fab15` had refused 189.
+
 **A CPU quota is a poor small copy.** With a quarter of a core, the pause between handshakes stays the same, so they take four times their share. A survivor there fell from 1,016 to 625 viewers.
 
 ## Full tickets
