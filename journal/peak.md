@@ -182,4 +182,8 @@ None is ranked or left out.
 | Withheld CPU time over the run: median machine, worst edge, worst encoder | 7%, 28%, 37% |
 
 The origin's failure cost no frame. One edge machine lost 51 to 63% of its CPU time from 33 to 53 s, and its load generator once did not run for 650 ms, which makes the run invalid.
-Two of its viewers had joined 1.3 s before that stall ended, from a keyframe 0.6 s old, and missed 43 and 45 frames. Both of the site's relays had reported the stalls 20 s earlier, but they share that machine.
+Two of its viewers had joined 1.3 s before that stall ended, and missed 43 and 45 frames. Both of the site's relays had reported the stalls 20 s earlier, but they share that machine.
+
+The first guess was that the stall had looked like a slow link. In fact both viewers had started at a keyframe that was 1.3 s old, and the frames expired while they caught up.
+A joiner's margin allowed for a failover, but not for a stall. It now grows by the time that the relay has lost in the last second, so on such a host more joiners wait for the next keyframe.
+In the scheduler's simulation, a stall of 400 to 900 ms just after the join cost 29 of 3,000 viewers a frame, and none with a margin of that length. A stall that is much longer than the recent ones can still do so.

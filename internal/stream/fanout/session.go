@@ -125,6 +125,7 @@ func (s *session) subscribe(now time.Duration, config *ListenerConfig, request *
 	s.subscriber.Init(now, scheduler.Options{
 		Cursor: request.Cursor, Relay: s.kind == Relays, BaseLayerOnly: request.BaseLayerOnly, ExcludesT2: !s.takesT2, Drops: &s.drops,
 		Audio: s.takesAudio, Events: slices.Contains(request.Tracks, protocol.TrackEvents), HandshakeRoundTrip: roundTrip,
+		HostStallTime: s.engine.status.Load().StallTime,
 	})
 	s.subscriber.SetPreviousRate(request.LinkKbps)
 	if s.hasResumed = request.Paused || request.Cursor.Epoch != 0; request.Paused {

@@ -38,6 +38,7 @@ func (s *Subscriber) getMargin(now time.Duration, frame *ring.Frame) (margin tim
 			responseTime = 0 // MinCachedSlack remains, for a token bucket or a lost packet
 		}
 		slack = max(estimator.ScaleDuration(responseTime+InitialAckInterval, s.tuning.BurstRoundTrips), s.tuning.MinCachedSlack)
+		slack += s.hostStallTime
 	case s.state == stateFull && now-link.RemeasureTime > s.tuning.RemeasureMarginTime:
 		// Only a slowdown can make the prediction wrong, so no margin may cost a frame.
 		return 0, byteRate

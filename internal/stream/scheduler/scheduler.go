@@ -34,6 +34,8 @@ type Options struct {
 	// HandshakeRoundTrip, if not 0, is the time from the WebSocket handshake's response
 	// to a viewer's Subscribe. Unlike TCP's round-trip time, it includes the path behind a proxy.
 	HandshakeRoundTrip time.Duration
+	// HostStallTime is for how long the driver may not run while a joiner catches up, to judge by its host's recent stalls.
+	HostStallTime time.Duration
 	// Drops, if not nil, is incremented by Next for each dropped frame.
 	Drops *DropCounts
 	// Parameters is nil except in experiments.
@@ -95,6 +97,7 @@ type Subscriber struct {
 	// startTime is that of Init or the latest Resume.
 	startTime     time.Duration
 	writeInterval time.Duration
+	hostStallTime time.Duration
 	audio         audioSelector
 	link          estimator.Link
 	tuning        *Parameters
@@ -114,7 +117,7 @@ func (s *Subscriber) Init(now time.Duration, options Options) {
 	tuning := cmp.Or(options.Parameters, &DefaultParameters)
 	*s = Subscriber{
 		relay: options.Relay, baseOnly: options.BaseLayerOnly, excludesT2: options.ExcludesT2,
-		drops: options.Drops, writeInterval: options.WriteInterval,
+		drops: options.Drops, writeInterval: options.WriteInterval, hostStallTime: options.HostStallTime,
 		delivery:  protocol.Delivery{Level: protocol.LevelFull, AckIntervalMillis: int(InitialAckInterval.Milliseconds())},
 		history:   deliveryHistory{windowStart: now, shedTime: estimator.DistantPast},
 		transport: transportEstimate{overflowTime: estimator.DistantPast, restartTime: estimator.DistantPast},

@@ -128,6 +128,31 @@ func TestFastViewersSurviveStalls(t *testing.T) {
 	}
 }
 
+// A joiner starts behind the live edge, so only a younger first keyframe leaves it the time for a stall.
+func TestJoinersOnAStallingHostLoseNoFrame(t *testing.T) {
+	t.Parallel()
+	for _, stopsViewer := range []bool{false, true} {
+		t.Run(fmt.Sprint("stops_viewer=", stopsViewer), func(t *testing.T) {
+			checkProperty(t, func(_ generator, options *streamOptions) {
+				options.duration, options.keyframeInterval = 10*time.Second, 2*time.Second
+			}, func(g generator, stream *recordedStream) conditions {
+				viewer := g.drawBroadbandViewer(stream)
+				start, duration := viewer.joinTime+g.drawMillis(0, 600), g.drawMillis(400, 900)
+				viewer.driverPauses, viewer.options.HostStallTime = []interval{{start, start + duration}}, duration
+				if stopsViewer {
+					viewer.readPauses = viewer.driverPauses
+				}
+				return viewer
+			}, func(stream *recordedStream, viewer *conditions, result *outcome) string {
+				if deadline := result.findFirstMissedDeadline(stream, viewer); deadline > 0 {
+					return fmt.Sprintf("stall %+v cost a frame with deadline %v", viewer.driverPauses[0], deadline)
+				}
+				return ""
+			})
+		})
+	}
+}
+
 // BenchmarkStalls counts, for 12,000 stalls in each phase, the fast viewers that lost a
 // frame, and those whose first lost frame expired during the stall, or still had 500 ms after it.
 func BenchmarkStalls(b *testing.B) {
