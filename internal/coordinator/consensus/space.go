@@ -27,6 +27,9 @@ const (
 	releaseCommitCount = 3
 	// minOvertakingWriteCount writes during those commits can make another compaction necessary.
 	minOvertakingWriteCount = 4
+	// retainedPassCount passes take at least 2 s. A compaction spares their revisions, because a burst of writes leaves
+	// watches behind. A coordinator whose watch is compacted must load everything again, and grants nothing meanwhile.
+	retainedPassCount = 4
 )
 
 // spaceReclaimer keeps one member's database file proportional to its current records.
@@ -38,6 +41,14 @@ type spaceReclaimer struct {
 	compactedBytes                          int64
 	compactedRevision, defragmentedRevision int64
 	remainingCommitCount                    int
+	// recentRevisions has the revision at each of the latest passes, oldest first.
+	recentRevisions []int64
+}
+
+// recordRevision returns the latest revision that watches have had time to pass.
+func (r *spaceReclaimer) recordRevision(revision int64) int64 {
+	r.recentRevisions = append(r.recentRevisions[max(len(r.recentRevisions)-retainedPassCount, 0):], revision)
+	return r.recentRevisions[0]
 }
 
 func (m *Member) reclaimSpace(ctx context.Context, server *etcdserver.EtcdServer) {
@@ -63,12 +74,16 @@ func (r *spaceReclaimer) reclaimOnce(ctx context.Context) error {
 	// Scattered deletions free no whole page, so SizeInUse cannot tell what a full database would gain.
 	isUrgent := (len(alarms) > 0 || backend.Size() >= quota) && revision != r.defragmentedRevision
 	r.compactedBytes = min(r.compactedBytes, backend.SizeInUse())
+	target := r.recordRevision(revision)
+	if isUrgent || backend.SizeInUse() > quota/2 {
+		target = revision
+	}
 	if isUrgent || isOvertaken || backend.SizeInUse()-r.compactedBytes > max(minReclaimBytes, r.compactedBytes/8) {
-		_, err := r.server.Compact(ctx, &etcdserverpb.CompactionRequest{Revision: revision, Physical: true})
+		_, err := r.server.Compact(ctx, &etcdserverpb.CompactionRequest{Revision: target, Physical: true})
 		if err != nil && !errors.Is(err, mvcc.ErrCompacted) { // by another member
 			return err
 		}
-		r.compactedBytes, r.compactedRevision, r.remainingCommitCount = backend.SizeInUse(), revision, releaseCommitCount
+		r.compactedBytes, r.compactedRevision, r.remainingCommitCount = backend.SizeInUse(), target, releaseCommitCount
 	}
 	if isUrgent || backend.Size() > 2*backend.SizeInUse()+minReclaimBytes {
 		if err := r.defragment(ctx, revision); err != nil {
