@@ -105,3 +105,35 @@ The first version drew at random in clusters of any size. With ten relays, a sim
 fell from 27.6 to 20.5 frames per second. Now only the share of tickets beyond 32 placers is spread at random, and the slack holds at least two tickets.
 That gives 153 subscriptions, and 26.9 to 27.6 frames per second in five runs. One of them lost 2% more frames than the scenario allows. The price is a
 busiest relay at 1.23 times the mean of 80 viewers, instead of 1.16. In `main_job` with 1,050 viewers, the survivors peaked at 344, 349 and 369.
+
+## Joins in one connection
+
+Since [a relay keeps the viewers that ask it](join-in-one-connection.md), `main_job` had 1,154, 966, 1,073 and 801 viewers on its relays, and 1,406, 1,378 and 1,206 on the survivors.
+
+**Most of that was no imbalance.** The last relay was pinned to the core that takes all of the test machine's disk interrupts, and its cost per viewer was 25 to 30% higher. In a trial with
+4,000 viewers, the survivors had 1,462, 1,356 and 1,205 viewers, and had used 21.0, 21.2 and 21.3 s of CPU time. Evening out the counts would have overloaded that relay.
+
+The rest had three causes, which the simulations had missed because their viewers all asked for tickets over HTTP:
+
+- A placer counted the standby of a kept viewer once for every placer, although only it issues such tickets. It now treats its tickets as a sample of the relay's viewers.
+- It added kept viewers only to its own relay, so the others seemed to have more room than they did.
+- A relay's reported cost per viewer varies by about 6% from second to second.
+
+The model of `TestLoadIsEvenBeforeAndAfterTheLossOfAnyRelay` has that noise, four relays and 4,000 viewers in 18 s. Each figure is the highest true utilization over the even one, as
+the median and the worst of 20 seeds. After the loss, it is that of the worst relay to lose. Each row adds to the one above.
+
+| Variant | Before the loss | After it | Subscriptions, of 20 and of 500 matches | Joins that stay |
+|---|---|---|---|---|
+| As it was | 1.049, 1.079 | 1.076, 1.124 | 50, 484 | 60% |
+| Standbys as a sample | 1.050, 1.082 | 1.051, 1.081 | 50, 483 | 60% |
+| The cost is averaged | 1.056, 1.084 | 1.052, 1.088 | 48, 469 | 61% |
+| **Kept viewers count for all relays** | 1.033, 1.069 | 1.035, 1.052 | 53, 477 | 68% |
+| Rejected: a load bound of 1.0 instead of 1.03 | 1.035, 1.067 | 1.038, 1.067 | 68, 509 | 75% |
+| Rejected: that bound only for kept viewers | 1.039, 1.074 | 1.036, 1.079 | 52, 476 | 65% |
+
+The average gains nothing by itself, but with the bound of the last row and without it, the figures were 1.046 and 1.056. A tighter bound was the first guess, and only follows the noise more closely.
+With one relay 25% more costly, the result is 1.044 before and after the loss, against 1.052 and 1.075. Other cases remain less even: 1.09 if all viewers join in 5 s, 1.07 with 8 such relays, and 1.10 with 16,
+whose slack is larger. At the peak, the ingress stays at 1.4% of the egress.
+
+A crowd of 40,000 that joins 120 relays before any report put 1.9 times the mean on the match's first ranks, which kept their own viewers besides those of the others. A kept viewer
+of a narrow match now makes the claims that the other placers make, which gives 1.23.

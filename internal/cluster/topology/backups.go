@@ -38,7 +38,6 @@ func (p *sitePlacer) chooseBackups(match string, viewerCount, first int) []int {
 	slices.SortStableFunc(backups, compareRisk)
 	movingCount := min(viewerCount, matchViewersPerCore*int(p.relays[first].coreCount))
 	standby := p.chooseStandby(backups, standbyRoomRatio*float64(movingCount)*p.getUnweightedShare())
-	p.addStandby(first, standby)
 	// The others stay in rank order, so that a redirected viewer finds the relays that have its match. Among many
 	// placers they are a random subset of more ranks, or a match's viewers would all meet after a second failure.
 	backups = slices.DeleteFunc(backups, func(other backup) bool { return other.index == standby })
@@ -58,6 +57,11 @@ func (p *sitePlacer) listBackups(match string, first, startRank int) []backup {
 	firstRelay, mean := &p.relays[first], p.getMeanUtilization()
 	survivorMean := mean * p.coreCount / (p.coreCount - firstRelay.coreCount)
 	standbyCounts, backups := p.standbyCounts[first], make([]backup, 0, backupWindow)
+	// This placer's tickets are a sample of the relay's viewers. Each placer spreads its own sample evenly.
+	sampleScale := 1.0
+	if total := sumCounts(standbyCounts); total > 0 {
+		sampleScale = max((firstRelay.viewerCount+p.pendingViewers[first])*(1-p.getUnweightedShare())/total, 1)
+	}
 	var ranking []int
 	for offset := 0; offset < len(p.relays) && len(backups) < backupWindow; offset++ {
 		rank := (startRank + offset) % len(p.relays)
@@ -73,7 +77,7 @@ func (p *sitePlacer) listBackups(match string, first, startRank int) []backup {
 		utilization := max(relay.utilization+p.pendingViewers[index]*relay.viewerCost, mean)
 		// A draw in proportion to the room fills it only partly, so it gets more of the slack.
 		limit := min(survivorMean+p.getSlack(relay)*(1+p.getUnweightedShare())/2, maxFailoverUtilization)
-		room := (limit-utilization)/relay.viewerCost - standbyCounts[index]
+		room := (limit-utilization)/relay.viewerCost - sampleScale*standbyCounts[index]
 		backups = append(backups, backup{index, relay.suspect, relay.host == firstRelay.host, room})
 	}
 	return backups
@@ -96,20 +100,17 @@ func compareRisk(a, b backup) int {
 	return cmp.Or(cluster.CompareBools(a.isSuspect, b.isSuspect), cluster.CompareBools(a.isNear, b.isNear))
 }
 
-func (p *sitePlacer) addStandby(first, standby int) {
+func (p *sitePlacer) addStandby(first, standby int, weight float64) {
 	if p.standbyCounts[first] == nil {
 		p.standbyCounts[first] = map[int]float64{}
 	}
-	p.standbyCounts[first][standby] += p.getTicketWeight()
+	p.standbyCounts[first][standby] += weight
 }
 
 // removeDepartedStandbys scales each relay's standbys down to its number of viewers.
 func (p *sitePlacer) removeDepartedStandbys() {
 	for first, counts := range p.standbyCounts {
-		var total float64
-		for _, count := range counts {
-			total += count
-		}
+		total := sumCounts(counts)
 		if viewerCount := p.relays[first].viewerCount + p.pendingViewers[first]; total > viewerCount {
 			for standby := range counts {
 				counts[standby] *= viewerCount / total
@@ -117,4 +118,14 @@ func (p *sitePlacer) removeDepartedStandbys() {
 			maps.DeleteFunc(counts, func(_ int, count float64) bool { return count < 0.5 })
 		}
 	}
+}
+
+// sumCounts adds in fixed point, so that the map's order cannot change the tickets of a seed.
+func sumCounts(counts map[int]float64) float64 {
+	const unit = 1 << 20
+	var total int64
+	for _, count := range counts {
+		total += int64(count * unit)
+	}
+	return float64(total) / unit
 }

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"math"
 	"slices"
 
 	"tuvalo.example/spectator/internal/cluster"
@@ -11,6 +12,10 @@ const (
 	// minCostSample viewers, whose utilization may be mostly that of child relays.
 	nominalViewersPerCore = 1000
 	minCostSample         = 20
+	// A relay's measured cost per viewer varies by about 6% from report to report, so each has only costSampleWeight.
+	// A change beyond maxCostNoise is real, as after a change of the CPU quota, and counts at once.
+	costSampleWeight = 0.2
+	maxCostNoise     = 0.3
 	// maxRankingCount bounds the cached rankings, of which those of ended matches are never used again.
 	maxRankingCount = 50_000
 )
@@ -35,6 +40,8 @@ type relayState struct {
 	usable, suspect         bool
 	coreCount, viewerCount  float64
 	utilization, viewerCost float64
+	// reportedCost is viewerCost before smoothCost.
+	reportedCost float64
 }
 
 // siteRelays is the reports of one site's relays at one time.
@@ -56,14 +63,23 @@ type rankingCache struct {
 }
 
 func newSiteRelays(name string, reports []RelayReport, previous *siteRelays) *siteRelays {
-	s := &siteRelays{name: name, relays: make([]relayState, len(reports))}
+	s := &siteRelays{name: name, relays: make([]relayState, len(reports)), rankings: &rankingCache{byMatch: map[string][]int{}}}
+	hasSameID := func(relay relayState, report RelayReport) bool { return relay.id == report.ID }
+	hasSameRelays := previous != nil && slices.EqualFunc(previous.relays, reports, hasSameID)
+	if hasSameRelays {
+		s.rankings = previous.rankings
+	}
 	for index, report := range reports {
-		relay := relayState{
+		relay := &s.relays[index]
+		*relay = relayState{
 			id: report.ID, host: report.Host, usable: report.Usable, suspect: report.Suspect,
 			coreCount: float64(max(report.Load.CoreCount, 1)), viewerCount: float64(max(report.Load.ViewerCount, 0)),
 			utilization: report.Load.Utilization, viewerCost: EstimateViewerCost(&report.Load),
 		}
-		s.relays[index] = relay
+		spareViewerCount := relay.countViewersBelow(1)
+		if relay.reportedCost = relay.viewerCost; hasSameRelays {
+			relay.smoothCost(&previous.relays[index])
+		}
 		if relay.usable {
 			s.usableCount++
 			if relay.suspect {
@@ -72,16 +88,23 @@ func newSiteRelays(name string, reports []RelayReport, previous *siteRelays) *si
 			s.coreCount += relay.coreCount
 			s.usedCoreCount += relay.utilization * relay.coreCount
 			s.viewerCount += relay.viewerCount
-			s.spareViewerCount += relay.countViewersBelow(1)
+			s.spareViewerCount += spareViewerCount
 		}
 	}
-	hasSameID := func(a, b relayState) bool { return a.id == b.id }
-	if previous != nil && slices.EqualFunc(previous.relays, s.relays, hasSameID) {
-		s.rankings = previous.rankings
-	} else {
-		s.rankings = &rankingCache{byMatch: map[string][]int{}}
-	}
 	return s
+}
+
+// smoothCost averages viewerCost, so that utilization follows the viewer count at once and the noise slowly.
+// A relay that is nearly full keeps its reported values.
+func (r *relayState) smoothCost(previous *relayState) {
+	cost, change := previous.viewerCost, r.reportedCost-previous.viewerCost
+	if r.reportedCost != previous.reportedCost { // or else it is the same report
+		cost += costSampleWeight * change
+	}
+	isMeasured := min(r.viewerCount, previous.viewerCount) >= minCostSample && r.utilization > 0
+	if isMeasured && math.Abs(change) <= maxCostNoise*previous.viewerCost && max(r.utilization, cost*r.viewerCount) < maxFailoverUtilization {
+		r.viewerCost, r.utilization = cost, cost*r.viewerCount
+	}
 }
 
 // countViewersBelow returns how many more viewers would raise the relay to utilization.

@@ -85,32 +85,57 @@ func (p *sitePlacer) isFull() bool { return p.pendingViewerCount >= 2*p.spareVie
 // viewers, and whether the second could take the viewer if the first failed. Some relay must be usable.
 func (p *sitePlacer) placeViewer(match string, viewerCount int, preferredID string) (ids []string, hasStandbyRoom bool) {
 	unreportedCount := p.countClaimedViewers(match)
-	// The other placers keep their own viewers too, so such a ticket adds only itself to its relay.
-	first, relayWeight := p.findRelayWithRoom(preferredID), 1.0
-	if first < 0 {
+	first, relayWeight := p.findRelayWithRoom(match, preferredID), 1.0
+	isKept := first >= 0
+	if !isKept {
 		first, relayWeight = p.chooseRankedRelay(match, viewerCount), p.getTicketWeight()
+	} else if p.getUnweightedShare() > 0 && p.estimateWidth(viewerCount) < p.usableCount {
+		// The placers that lack the match send their viewers to its first ranks, which only this call's claims show.
+		p.chooseRankedRelay(match, viewerCount)
 	}
 	if first < 0 {
 		first = p.chooseAnyRelay()
 	}
 	ids = []string{p.relays[first].id}
 	backups := p.chooseBackups(match, viewerCount+unreportedCount, first)
+	if len(backups) > 0 {
+		p.addStandby(first, backups[0], relayWeight)
+	}
 	for _, index := range backups {
 		ids = append(ids, p.relays[index].id)
 	}
 	if !p.isFull() {
 		relay := &p.relays[first]
-		p.pendingViewers[first] += relayWeight
+		if p.pendingViewers[first] += relayWeight; isKept {
+			p.addKeptViewers(first)
+		}
 		p.pendingCoreCount += p.getTicketWeight() * relay.viewerCost * relay.coreCount
 		p.pendingViewerCount += p.placerCount
 	}
 	return ids, len(backups) > 0 && p.standbyCounts[first][backups[0]] <= p.relays[backups[0]].countViewersBelow(1)
 }
 
-// findRelayWithRoom returns the index of the relay with id, or -1 if it is not in the site or has no room.
-func (p *sitePlacer) findRelayWithRoom(id string) int {
+// addKeptViewers accounts for the viewers that the other relays keep while relay ownIndex keeps one.
+func (p *sitePlacer) addKeptViewers(ownIndex int) {
+	share := (p.getTicketWeight() - 1) / float64(max(p.usableCount-1, 1))
+	for index := range p.relays {
+		if index != ownIndex {
+			p.pendingViewers[index] += share
+		}
+	}
+}
+
+// findRelayWithRoom returns the index of the relay with id, or -1 if it is not in the site or has no room for match.
+func (p *sitePlacer) findRelayWithRoom(match, id string) int {
 	index, isFound := slices.BinarySearchFunc(p.relays, id, func(relay relayState, id string) int { return cmp.Compare(relay.id, id) })
-	if !isFound || p.getRoom(index, 0) < 1 {
+	if !isFound {
+		return -1
+	}
+	claims, oldClaims, room := p.claims[match], p.oldClaims[match], p.getRoom(index, 0)
+	if rank := slices.Index(p.listRanking(match, max(len(claims), len(oldClaims))), index); rank >= 0 {
+		room -= (getClaim(claims, rank) + getClaim(oldClaims, rank)) * p.getUnweightedShare()
+	}
+	if room < 1 {
 		return -1
 	}
 	return index

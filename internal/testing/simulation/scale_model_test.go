@@ -66,6 +66,8 @@ type scaleModel struct {
 	feedCounts map[string]int
 
 	retriedCount, refusedCount int
+	// joinsInOneConnection lets a relay that carries a match keep the viewers that ask it.
+	joinsInOneConnection bool
 }
 
 func newScaleModel(scale, relayCount int) *scaleModel {
@@ -187,8 +189,11 @@ func (m *scaleModel) joinViewers(match string, count int) {
 // joinViewer adds a viewer in the site of the relay that it has asked.
 func (m *scaleModel) joinViewer(match string, asked *scaleNode) *scaleNode {
 	viewerCount := asked.feed.received.Matches[match].ViewerCount
-	placement := asked.placer.Place(topology.Request{Match: match, Site: asked.Site, ViewerCount: viewerCount})
-	return m.connectViewer(match, placement.RelayIDs)
+	request := topology.Request{Match: match, Site: asked.Site, ViewerCount: viewerCount}
+	if m.joinsInOneConnection && asked.subscriptions[match] != nil {
+		request.PreferredRelay = asked.ID
+	}
+	return m.connectViewer(match, asked.placer.Place(request).RelayIDs)
 }
 
 // connectViewer returns the first candidate that is live and not full, or nil.

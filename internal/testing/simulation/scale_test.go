@@ -55,6 +55,14 @@ func TestFlashCrowdOverloadsNoRelay(t *testing.T) {
 	m.checkViewerBalance(t, 1.2)
 }
 
+// The first ranks carry the match from its first viewer on, so they get the other relays' viewers besides their own.
+func TestFlashCrowdThatJoinsInOneConnectionOverloadsNoRelay(t *testing.T) {
+	m := newScaleModel(1, targetRelayCount)
+	m.joinsInOneConnection = true
+	m.joinViewers("match-0", targetHeadlineCount)
+	m.checkViewerBalance(t, 1.3)
+}
+
 // The snapshot shows the crowd seconds late, and each placer sees only a few of its viewers.
 func TestCrowdAtThePeakKeepsRelaysBalanced(t *testing.T) {
 	testenv.RequireLongTests(t)
