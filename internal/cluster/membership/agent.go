@@ -23,9 +23,10 @@ import (
 )
 
 const (
-	heartbeatTimeout = 2 * time.Second
-	// lateReplyDelay exceeds any round trip on a connection that is open.
-	lateReplyDelay = 500 * time.Millisecond
+	// HeartbeatTimeout bounds one heartbeat.
+	HeartbeatTimeout = 2 * time.Second
+	// LateReplyDelay exceeds any round trip on a connection that is open.
+	LateReplyDelay = 500 * time.Millisecond
 	// A process sends its first startupHeartbeatCount heartbeats at
 	// startupInterval, so that nodes that start together find each other quickly.
 	startupHeartbeatCount = 15
@@ -56,10 +57,11 @@ type Config struct {
 // coordinatorLink is the agent's state for one coordinator.
 type coordinatorLink struct {
 	url         string
-	wake        chan struct{} // requests a heartbeat ahead of the interval
-	reachable   atomic.Bool   // the last heartbeat was answered
-	wasDelayed  bool          // see Heartbeat.WasDelayed; owned by runLink
-	missingKeys []string      // of the last heartbeat's reply; guarded by Agent.keyMutex
+	wake        chan struct{}    // requests a heartbeat ahead of the interval
+	reachable   atomic.Bool      // the last heartbeat was answered
+	wasDelayed  bool             // see Heartbeat.WasDelayed; owned by runLink
+	encoder     HeartbeatEncoder // owned by runLink
+	missingKeys []string         // of the last heartbeat's reply; guarded by Agent.keyMutex
 }
 
 // Agent is a node's client of the coordinators. It is safe for concurrent use.
@@ -127,7 +129,7 @@ func New(config Config) *Agent {
 // request does not wait for TCP's retransmission backoff.
 func NewHTTPClient(tlsConfig *tls.Config) *http.Client {
 	return &http.Client{Transport: &http.Transport{
-		DialContext:     (&rawsocket.Dialer{Timeout: heartbeatTimeout}).DialContext,
+		DialContext:     (&rawsocket.Dialer{Timeout: HeartbeatTimeout}).DialContext,
 		TLSClientConfig: tlsConfig, TLSHandshakeTimeout: callTimeout,
 		MaxConnsPerHost: maxCallConnections, MaxIdleConnsPerHost: maxCallConnections,
 		IdleConnTimeout: 10 * HeartbeatInterval,
@@ -210,7 +212,7 @@ func (a *Agent) runLink(ctx context.Context, index int) {
 	timeout := leaveTimeout
 	select {
 	case <-a.drainRequested:
-		timeout = heartbeatTimeout // only this heartbeat confirms the drain
+		timeout = HeartbeatTimeout // only this heartbeat confirms the drain
 	default:
 	}
 	leaveContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
@@ -247,12 +249,11 @@ func (a *Agent) sendHeartbeat(ctx context.Context, index int, status cluster.Nod
 	if a.isReplaced.Load() {
 		return errors.New("a later process has taken this node's ID")
 	}
-	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	ctx, cancel := context.WithTimeout(ctx, HeartbeatTimeout)
 	defer cancel()
 	a.mergerMutex.Lock()
 	heartbeat := Heartbeat{NodeStatus: status, Instance: a.instance, Known: a.merger.replicas[index].version}
 	a.mergerMutex.Unlock()
-	var reply HeartbeatReply
 	link, sentAt := a.links[index], clock.Now()
 	heartbeat.WasDelayed, heartbeat.JoinedCluster = link.wasDelayed, a.identities.GetJoinedCluster()
 	heartbeat.Installation = a.identities.GetInstallation()
@@ -263,9 +264,12 @@ func (a *Agent) sendHeartbeat(ctx context.Context, index int, status cluster.Nod
 	revocations := a.revocations.Load()
 	heartbeat.RevocationVersion = revocations.GetVersion()
 	address := a.self.Cluster.AddToURL(link.url + HeartbeatPath)
-	err := httpapi.CallJSON(ctx, a.heartbeatClient, http.MethodPost, address, &heartbeat, &reply)
+	reply, err := link.encoder.SendHeartbeat(heartbeat, func(encoded *Heartbeat) (reply HeartbeatReply, err error) {
+		err = httpapi.CallJSON(ctx, a.heartbeatClient, http.MethodPost, address, encoded, &reply)
+		return reply, err
+	})
 	a.setMissingKeys(link, reply.MissingTokenKeys)
-	if link.wasDelayed = clock.Now()-sentAt > lateReplyDelay; err != nil {
+	if link.wasDelayed = clock.Now()-sentAt > LateReplyDelay; err != nil {
 		a.detectReplacement(err)
 		return err
 	}

@@ -15,6 +15,8 @@ const (
 	MaxNodeCount = 10_000
 	// deadRelayRetention bounds the registry when the IDs of stateless nodes are never reused.
 	deadRelayRetention = time.Hour
+	// deletionInterval separates the deletions of such nodes, because each makes every node fetch all the others.
+	deletionInterval = 5 * time.Minute
 	// isolationGap is the silence of all other nodes that makes a registry
 	// conclude that it was itself paused or partitioned.
 	isolationGap = 2 * HeartbeatInterval
@@ -27,7 +29,7 @@ const (
 	// overloadedLivenessTimeout then replaces LivenessTimeout, so that a dead node still expires.
 	overloadedLivenessTimeout = time.Minute
 	// recoveryPeriod lets a node time out its heartbeat and connect again after the overload.
-	recoveryPeriod = heartbeatTimeout + LivenessTimeout
+	recoveryPeriod = HeartbeatTimeout + LivenessTimeout
 )
 
 // Report is a node's last heartbeat.
@@ -51,6 +53,7 @@ type registration struct {
 	ownership
 	replacedInstance uint64
 	revision         uint64 // of the last change to Node
+	sequence         uint64 // of the heartbeat that Load is from
 	drainRequested   bool
 	wasDelayed       bool
 	egressSamples    []egressSample // of the current process, oldest first
@@ -71,6 +74,7 @@ type Registry struct {
 	listeningSince  time.Duration // start of the current period without an isolationGap
 	lastHeardAt     time.Duration
 	nextExpiryAt    time.Duration
+	nextDeletionAt  time.Duration
 	overloadedUntil time.Duration
 	complete        bool
 	hasPredecessor  bool // a node has known an earlier process of this coordinator
@@ -89,6 +93,9 @@ func NewRegistry(now time.Duration, selfID string, generation uint64, relayFanou
 // Of two processes with one ID, the later one wins once it has started, and the earlier is refused. Only a stateless node
 // loses its ID to another role, so that no certificate can displace a node that holds data.
 func (r *Registry) HandleHeartbeat(now time.Duration, heartbeat *Heartbeat) (HeartbeatReply, error) {
+	if err := r.expandHeartbeat(heartbeat); err != nil {
+		return HeartbeatReply{}, err
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	entry := r.nodes[heartbeat.ID]
@@ -116,7 +123,7 @@ func (r *Registry) HandleHeartbeat(now time.Duration, heartbeat *Heartbeat) (Hea
 		return HeartbeatReply{}, protocol.Errorf(protocol.CodeBadRequest,
 			"node ID %q is in use by another process at %s", heartbeat.ID, entry.InternalURL)
 	}
-	entry.wasDelayed = entry.Instance == heartbeat.Instance && (heartbeat.WasDelayed || now-entry.ReceivedAt > HeartbeatInterval+lateReplyDelay)
+	entry.wasDelayed = entry.Instance == heartbeat.Instance && (heartbeat.WasDelayed || now-entry.ReceivedAt > HeartbeatInterval+LateReplyDelay)
 	entry.updateHistory(now, heartbeat)
 	entry.updateOwnership(now, heartbeat, heartbeat.Known.Generation == r.version.Generation)
 	r.detectOwnRestart(heartbeat.Known)
@@ -127,6 +134,7 @@ func (r *Registry) HandleHeartbeat(now time.Duration, heartbeat *Heartbeat) (Hea
 	node.Draining = node.Draining || entry.drainRequested
 	r.setNode(entry, node)
 	entry.Ready, entry.Load, entry.TokenKeys, entry.ReceivedAt = heartbeat.Ready, heartbeat.Load, heartbeat.TokenKeys, now
+	entry.sequence = heartbeat.Sequence
 	if health := heartbeat.Load.Archive; health != nil {
 		entry.LogEnd = cmp.Or(health.LogEnd, entry.LogEnd)
 	}
@@ -134,7 +142,7 @@ func (r *Registry) HandleHeartbeat(now time.Duration, heartbeat *Heartbeat) (Hea
 		r.expireNodes(now)
 	}
 	return HeartbeatReply{
-		Version: r.version, Nodes: r.listChanges(heartbeat.Known), Complete: r.complete,
+		Version: r.version, Sequence: heartbeat.Sequence, Nodes: r.listChanges(heartbeat.Known), Complete: r.complete,
 		RelayFanout: r.relayFanout, DrainRequested: entry.drainRequested,
 	}, nil
 }
@@ -178,14 +186,16 @@ func (r *Registry) expireNodes(now time.Duration) {
 	if now < r.overloadedUntil {
 		timeout = overloadedLivenessTimeout
 	}
+	mayDelete := now >= r.nextDeletionAt
 	for id, entry := range r.nodes {
 		switch silence := now - entry.ReceivedAt; {
 		case entry.Live && min(silence, now-r.listeningSince) >= timeout:
 			node := entry.Node
 			node.Live = false
 			r.setNode(entry, node)
-		case entry.Role.IsStateless() && silence > deadRelayRetention:
+		case entry.Role.IsStateless() && silence > deadRelayRetention && mayDelete:
 			r.deleteNode(id)
+			r.nextDeletionAt = now + deletionInterval
 		}
 	}
 }

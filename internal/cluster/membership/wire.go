@@ -44,6 +44,10 @@ type Heartbeat struct {
 	// Instance is random for each process. A coordinator that checks no cluster.Version requires it under another
 	// name, and so registers no node of a later version.
 	Instance uint64 `json:"process_id"`
+	// Sequence counts the process's heartbeats to this coordinator.
+	Sequence uint64 `json:"sequence,omitempty"`
+	// MatchDifference, if set, replaces Load.Matches.
+	MatchDifference *MatchDifference `json:"match_difference,omitempty"`
 	// Known is the Version of the last reply from this coordinator.
 	Known Version `json:"known"`
 	// WasDelayed is true if the previous heartbeat to this coordinator was answered late or timed out.
@@ -63,6 +67,8 @@ type Heartbeat struct {
 // HeartbeatReply answers a Heartbeat.
 type HeartbeatReply struct {
 	Version Version `json:"version"`
+	// Sequence repeats that of the heartbeat, to permit a MatchDifference from it.
+	Sequence uint64 `json:"sequence,omitempty"`
 	// Nodes changed after Heartbeat.Known. For another generation they are all nodes.
 	Nodes []cluster.Node `json:"nodes,omitempty"`
 	// Complete is false until every live node has had time to reach the registry.
