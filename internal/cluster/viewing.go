@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"math"
 	"time"
 
 	"tuvalo.example/spectator/protocol"
@@ -57,5 +58,17 @@ func (v *Viewing) ComputeQuality() *protocol.Quality {
 	if v.JoinCount > 0 {
 		quality.FirstFrameMillis = new(float64(v.JoinMicros/v.JoinCount) / float64(time.Millisecond/time.Microsecond))
 	}
+	// Further digits are noise, and would be a third of a snapshot.
+	for level, share := range quality.Levels {
+		quality.Levels[level] = roundMean(share)
+	}
+	for _, mean := range []*float64{&quality.FrameRate, &quality.FreezesPerMinute, &quality.FrozenRatio, &quality.NoVideoRatio} {
+		*mean = roundMean(*mean)
+	}
 	return quality
+}
+
+func roundMean(mean float64) float64 {
+	const scale = 1e4
+	return math.Round(mean*scale) / scale
 }

@@ -38,10 +38,12 @@ func (a *abandonSweeper) listOpenMatches() []*store.LiveMatch {
 
 // listSavingMatches returns the live matches that are not in publishing, but have got a frame on an archive
 // node since the last call. The coordinators may be partitioned from their origins.
-func (a *abandonSweeper) listSavingMatches(ctx context.Context, publishing map[cluster.MatchKey]bool) map[cluster.MatchKey]bool {
+func (a *abandonSweeper) listSavingMatches(
+	ctx context.Context, table *nodeTable, publishing map[cluster.MatchKey]bool,
+) map[cluster.MatchKey]bool {
 	var unreported []cluster.MatchRecord
 	for _, live := range a.listOpenMatches() {
-		if !publishing[live.Record.Key()] && a.server.store.HasQuorum() {
+		if !publishing[live.Record.Key()] && !table.hasLateOrigin(&live.Record.Assignment) && a.server.store.HasQuorum() {
 			unreported = append(unreported, live.Record.MatchRecord)
 		}
 	}
@@ -91,12 +93,11 @@ func (a *abandonSweeper) sweepMatches(ctx context.Context) {
 	previous := a.idleTimes
 	a.idleTimes = map[*store.LiveMatch]time.Duration{}
 	hasQuorum, publishing := s.store.HasQuorum(), table.listPublishingMatches()
-	saving := a.listSavingMatches(ctx, publishing)
+	saving := a.listSavingMatches(ctx, table, publishing)
 	var expired []store.Match
 	for _, live := range a.listOpenMatches() {
-		// An origin that only other coordinators hear leaves the decision to them.
-		unheard := slices.ContainsFunc(live.Record.Origins, func(id string) bool { return table.isHeardOnlyByPeers(id) })
-		if !publishing[live.Record.Key()] && !saving[live.Record.Key()] && !unheard && !live.Record.Ending {
+		isIdle := !publishing[live.Record.Key()] && !saving[live.Record.Key()]
+		if isIdle && !table.hasLateOrigin(&live.Record.Assignment) && !live.Record.Ending {
 			if s.store.CheckWritable() != nil {
 				// This coordinator may be partitioned from the origins, or unable to record an End, so the idle time does not advance.
 				a.idleTimes[live] = previous[live]
@@ -139,6 +140,12 @@ func (t *nodeTable) selectPublishingMatches(isSelected func(cluster.MatchLoad) b
 		}
 	}
 	return publishing
+}
+
+// hasLateOrigin is true if the coordinators that hear the origins of match should judge it. This one may also lack CPU
+// time for their heartbeats, and would have even less if it asked the archive nodes about all their matches.
+func (t *nodeTable) hasLateOrigin(match *cluster.Assignment) bool {
+	return slices.ContainsFunc(match.Origins, t.isHeardOnlyByPeers)
 }
 
 func (t *nodeTable) isHeardOnlyByPeers(id string) bool {

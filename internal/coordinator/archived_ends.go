@@ -18,12 +18,14 @@ func (s *server) recordArchivedEnds(ctx context.Context) {
 		return
 	}
 	// An encoder is silent after its End, but may still be waiting for its last frames to be saved.
-	publishing := s.nodes.Load().selectPublishingMatches(func(load cluster.MatchLoad) bool { return !load.Silent || load.Unsaved })
+	table := s.nodes.Load()
+	publishing := table.selectPublishingMatches(func(load cluster.MatchLoad) bool { return !load.Silent || load.Unsaved })
 	var idle []cluster.Assignment
 	for _, live := range s.store.ListLiveMatches() {
 		// The origin of a new epoch has not had time to report its encoder.
 		// completeForcedEnds records the End of a match with Ending, once a quorum has it.
-		if !publishing[live.Record.Key()] && !live.Record.Ending && clock.Now()-live.SeenAt > grant.ConnectGrace {
+		if !publishing[live.Record.Key()] && !live.Record.Ending && clock.Now()-live.SeenAt > grant.ConnectGrace &&
+			!table.hasLateOrigin(&live.Record.Assignment) {
 			idle = append(idle, live.Record.Assignment)
 		}
 	}

@@ -3,13 +3,18 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"maps"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
+	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
+	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/testing/storetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
@@ -49,6 +54,34 @@ func TestArchivedEndIsLeftToAnOriginThatIsStillSaving(t *testing.T) {
 		return recorder.isQueried["saved"]
 	})
 	requireEqual(t, "the unsaved match is queried", recorder.isQueried["unsaved"], false)
+}
+
+// Under overload, these queries would delay the next heartbeats further.
+func TestLateHeartbeatOfAnOriginCausesNoQueryOfItsMatches(t *testing.T) {
+	t.Parallel()
+	matchStore, _ := storetest.Start(t, 8<<20)
+	for _, origin := range []string{"late", "down"} { // in this order, so that the first is not younger
+		var match store.Match
+		match.Match, match.State, match.Origins = origin, protocol.MatchLive, []string{origin}
+		testenv.Must(matchStore.PutMatch(t.Context(), match))(t)
+	}
+	recorder := endQueryRecorder{isQueried: map[string]bool{}}
+	s := &server{store: matchStore, fencer: recorder}
+	var late membership.Report
+	late.Live = true
+	table := &nodeTable{reports: map[string]membership.Report{"late": late}}
+	s.nodes.Store(table)
+	testenv.WaitUntil(t, testTimeout, func() error {
+		if s.recordArchivedEnds(t.Context()); !recorder.isQueried["down"] {
+			return errors.New("the match of the origin that is down is not queried")
+		}
+		return nil
+	})
+	requireEqual(t, "the match of the late origin is queried for its End", recorder.isQueried["late"], false)
+	sweeper := abandonSweeper{server: s}
+	s.archiveClient = nodeapi.NewClient(func() *cluster.View { return &table.archiveView }, nil)
+	sweeper.listSavingMatches(t.Context(), table, nil)
+	requireEqual(t, "matches queried for frames", slices.Collect(maps.Keys(sweeper.lastFrames)), []cluster.MatchKey{"down"})
 }
 
 // The End of a request to end the match is on one node, and no other answers.

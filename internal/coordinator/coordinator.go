@@ -256,7 +256,7 @@ func (s *server) run(ctx context.Context) error {
 	tasks.Go(func() { s.auditor.MoveLiveMatches(ctx) })
 	tasks.Go(func() { s.driver.Run(ctx) })
 	tasks.Go(func() { repeatTask(ctx, refreshInterval, func(context.Context) { s.refreshNodes() }) })
-	tasks.Go(func() { repeatTask(ctx, snapshot.PublishInterval, s.publishSnapshot) })
+	tasks.Go(func() { s.publishSnapshots(ctx) })
 	tasks.Go(func() { repeatTask(ctx, refreshInterval, s.storeNodeAddresses) })
 	tasks.Go(func() { repeatTask(ctx, refreshInterval, s.adoptComparisons) })
 	tasks.Go(func() { repeatTask(ctx, refreshInterval, s.createInstallation) })

@@ -44,7 +44,7 @@ func (s *server) issueTicket(ctx context.Context, request joins.TicketRequest) (
 	if err != nil {
 		return protocol.Ticket{}, err
 	}
-	match, err := s.describeSignedMatch(record.MatchRecord)
+	match, err := s.describeSignedMatch(s.nodes.Load(), &record.MatchRecord)
 	if err != nil {
 		return protocol.Ticket{}, err
 	}

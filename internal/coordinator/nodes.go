@@ -45,6 +45,8 @@ type nodeTable struct {
 	getViewerCounts func() (total int, byMatch map[string]int)
 	// getQuality caches computeQuality. Callers must not modify the results.
 	getQuality func() (*protocol.Quality, map[string]*protocol.Quality)
+	// qualityExpiresAt is the clock reading until which later tables reuse getQuality.
+	qualityExpiresAt time.Duration
 	// getOriginLoads caches indexOriginLoads. Callers must not modify the result.
 	getOriginLoads func() map[originMatch]originLoad
 }
@@ -57,7 +59,6 @@ func (s *server) refreshNodes() {
 		reports: map[string]membership.Report{}, byRole: map[cluster.Role][]cluster.NodeStatus{},
 		readyCounts: map[cluster.Role]int{}, outdated: map[string]bool{}, complete: s.registry.IsComplete(), isolated: true,
 	}
-	table.getQuality = sync.OnceValues(table.computeQuality)
 	table.getOriginLoads = sync.OnceValue(table.indexOriginLoads)
 	for _, stored := range storedNodes {
 		if !stored.Removed && isAssignable(stored.Role) {
@@ -98,6 +99,7 @@ func (s *server) refreshNodes() {
 	if previous != nil {
 		table.audience = previous.audience
 	}
+	table.reuseQuality(now, previous)
 	table.audience = table.audience.addReports(now, table)
 	table.getViewerCounts = sync.OnceValues(table.audience.countViewers)
 	table.relays = table.describeRelays(now, acceptedKeys)

@@ -9,7 +9,6 @@ import (
 
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/joins/snapshot"
 	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/protocol"
@@ -47,17 +46,31 @@ func (t *nodeTable) describeRelays(now time.Duration, tokenKeys []string) snapsh
 }
 
 // describeSignedMatch returns what every viewer may know. A relay tells casters the end of their stream.
-func (s *server) describeSignedMatch(record cluster.MatchRecord) (_ snapshot.Match, err error) {
+func (s *server) describeSignedMatch(table *nodeTable, record *cluster.MatchRecord) (_ snapshot.Match, err error) {
 	var route string
 	if record.IsWithholding() {
-		route, err = s.security.SignAssignment(auth.PurposeRoute, record.HideUnreleased().Assignment)
+		route, err = s.signHiddenRoute(record)
 	} else {
 		route, err = s.signRoute(record.Assignment)
 	}
 	return snapshot.Match{
-		MatchInfo: s.describeView(&record, auth.VerifiedToken{}), Incarnation: record.Key().StreamKey(), Route: route,
-		OriginSites: s.nodes.Load().listOriginSites(record.Assignment),
+		MatchInfo: s.describeView(record, auth.VerifiedToken{}), Incarnation: record.Key().StreamKey(), Route: route,
+		OriginSites: table.listOriginSites(record.Assignment),
 	}, err
+}
+
+// signHiddenRoute returns the spectators' route for a record that IsWithholding.
+func (s *server) signHiddenRoute(record *cluster.MatchRecord) (string, error) {
+	live := s.store.GetLiveMatch(record.Match)
+	isCached := live != nil && &live.Record.MatchRecord == record
+	if isCached && live.HiddenRoute.Load() != nil {
+		return *live.HiddenRoute.Load(), nil
+	}
+	route, err := s.security.SignAssignment(auth.PurposeRoute, record.HideUnreleased().Assignment)
+	if isCached && err == nil {
+		live.HiddenRoute.Store(&route)
+	}
+	return route, err
 }
 
 // listOriginSites returns the sites of the live origins of match, the active one's first.
@@ -72,6 +85,18 @@ func (t *nodeTable) listOriginSites(match cluster.Assignment) (sites [cluster.Or
 	}
 	copy(sites[:], names)
 	return sites
+}
+
+// publishSnapshots uses a ticker, so that the time to build a large snapshot does not lengthen the interval.
+func (s *server) publishSnapshots(ctx context.Context) {
+	for ticks := time.Tick(snapshot.PublishInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+			s.publishSnapshot(ctx)
+		}
+	}
 }
 
 // publishSnapshot publishes nothing while this coordinator's knowledge may be older than that of the relays.
@@ -91,31 +116,40 @@ func (s *server) publishSnapshot(ctx context.Context) {
 	}
 }
 
-func (s *server) buildSnapshot(ctx context.Context, table *nodeTable) (*snapshot.Snapshot, error) {
-	records := map[string]cluster.MatchRecord{}
-	for _, cached := range slices.Concat(s.store.ListCachedMatches(), s.listWithheldEnds()) {
-		records[cached.Record.Match] = cached.Record.MatchRecord
+// listSnapshotRecords returns the cached matches that spectators know as live or scheduled, by ID.
+func (s *server) listSnapshotRecords() map[string]*cluster.MatchRecord {
+	cachedMatches := slices.Concat(s.store.ListCachedMatches(), s.listWithheldEnds())
+	records := make(map[string]*cluster.MatchRecord, len(cachedMatches))
+	for _, cached := range cachedMatches {
+		records[cached.Record.Match] = &cached.Record.MatchRecord
 	}
+	return records
+}
+
+func (s *server) buildSnapshot(ctx context.Context, table *nodeTable) (*snapshot.Snapshot, error) {
 	// Interrupted matches are not cached, because only retention limits their number. Those with viewers matter.
 	var uncachedIDs []string
 	_, viewerCounts := table.getViewerCounts()
+	records := s.listSnapshotRecords()
 	for id, viewerCount := range viewerCounts {
-		if _, isCached := records[id]; !isCached && viewerCount > 0 {
+		if records[id] == nil && viewerCount > 0 {
 			uncachedIDs = append(uncachedIDs, id)
 		}
 	}
 	uncached, err := s.store.GetMatches(ctx, uncachedIDs...)
 	if err != nil {
 		return nil, err
+	} else if len(uncachedIDs) > 0 {
+		records = s.listSnapshotRecords() // the read waits behind the writes of a round change, whose starts must not be late
 	}
 	for _, match := range uncached {
-		if match.Abandoned {
-			records[match.Match] = match.MatchRecord
+		if match.Abandoned && records[match.Match] == nil {
+			records[match.Match] = &match.MatchRecord
 		}
 	}
 	current := &snapshot.Snapshot{Relays: table.relays, Matches: make(map[string]snapshot.Match, len(records))}
 	for id, record := range records {
-		current.Matches[id], err = s.describeSignedMatch(record)
+		current.Matches[id], err = s.describeSignedMatch(table, record)
 		if err != nil {
 			return nil, err
 		}
@@ -124,10 +158,9 @@ func (s *server) buildSnapshot(ctx context.Context, table *nodeTable) (*snapshot
 }
 
 func (s *server) handleSnapshotUpdate(w http.ResponseWriter, request *http.Request) {
-	var known membership.Version
-	err := httpapi.ReadJSON(request, maxMatchRequestSize, &known)
+	known, err := snapshot.DecodeRequest(http.MaxBytesReader(w, request.Body, snapshot.MaxRequestSize))
 	if err != nil {
-		httpapi.WriteError(w, err)
+		httpapi.WriteError(w, protocol.Errorf(protocol.CodeBadRequest, "malformed request for a snapshot update: %v", err))
 		return
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), snapshot.MaxUpdateWait)
@@ -135,10 +168,11 @@ func (s *server) handleSnapshotUpdate(w http.ResponseWriter, request *http.Reque
 	encoded := s.snapshots.WaitForUpdate(ctx, known)
 	if encoded == nil {
 		httpapi.WriteError(w, protocol.Errorf(protocol.CodeUnavailable,
-			"%s publishes no snapshot now; it is starting, isolated or without a quorum", s.runtime.Self.ID))
+			"%s publishes no snapshot now; it is starting, isolated, without a quorum or busy with other new relays", s.runtime.Self.ID))
 		return
 	}
 	w.Header().Set("Content-Type", "application/gzip")
+	w.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
 	w.Header().Set(snapshot.LatestRevisionHeader, strconv.FormatUint(s.snapshots.GetLatestRevision(), 10))
 	_, _ = w.Write(encoded) // fails only if the relay has disconnected
 }

@@ -24,7 +24,11 @@ type originLoad struct {
 
 // indexOriginLoads returns what the live origins report of each of their matches.
 func (t *nodeTable) indexOriginLoads() map[originMatch]originLoad {
-	loads := map[originMatch]originLoad{}
+	loadCount := 0
+	for _, origin := range t.byRole[cluster.RoleOrigin] {
+		loadCount += len(origin.Load.Matches)
+	}
+	loads := make(map[originMatch]originLoad, loadCount)
 	for _, origin := range t.byRole[cluster.RoleOrigin] {
 		for _, load := range origin.Load.Matches {
 			if origin.Live {

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
@@ -76,6 +77,22 @@ func (s *server) listUnheardCoordinators(table *nodeTable) (unheard []cluster.No
 	return unheard
 }
 
+// qualityLifetimePerMatch, for each match on each relay, bounds the share of a core that computeQuality takes.
+// It gives 0.4 s at the peak, and 4 s at ten times that. The sums cover 10 s.
+const qualityLifetimePerMatch = 30 * time.Microsecond
+
+// reuseQuality sets getQuality of t, which is not published yet. previous may be nil.
+func (t *nodeTable) reuseQuality(now time.Duration, previous *nodeTable) {
+	if previous != nil && now < previous.qualityExpiresAt {
+		t.getQuality, t.qualityExpiresAt = previous.getQuality, previous.qualityExpiresAt
+		return
+	}
+	t.getQuality, t.qualityExpiresAt = sync.OnceValues(t.computeQuality), now
+	for _, relay := range t.byRole[cluster.RoleRelay] {
+		t.qualityExpiresAt += time.Duration(len(relay.Load.Matches)) * qualityLifetimePerMatch
+	}
+}
+
 // computeQuality merges the relays' current reports. A match without viewing time has no entry.
 func (t *nodeTable) computeQuality() (overall *protocol.Quality, byMatch map[string]*protocol.Quality) {
 	var total cluster.Viewing
@@ -88,10 +105,12 @@ func (t *nodeTable) computeQuality() (overall *protocol.Quality, byMatch map[str
 			if load.Viewing == nil {
 				continue
 			}
-			if sumsByMatch[load.Match] == nil {
-				sumsByMatch[load.Match] = &cluster.Viewing{}
+			sums := sumsByMatch[load.Match]
+			if sums == nil {
+				sums = &cluster.Viewing{}
+				sumsByMatch[load.Match] = sums
 			}
-			sumsByMatch[load.Match].Add(load.Viewing)
+			sums.Add(load.Viewing)
 			total.Add(load.Viewing)
 		}
 	}

@@ -18,7 +18,7 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// LiveMatch is one cached revision of a live or scheduled match. Only Route may be modified.
+// LiveMatch is one cached revision of a live or scheduled match. Only its routes may be modified.
 type LiveMatch struct {
 	Record Match
 	// SeenAt is the clock reading at which this process learned of the epoch.
@@ -26,8 +26,8 @@ type LiveMatch struct {
 	// Witnessed is true if the epoch's grant arrived as a change, and false if the
 	// grant may be much older than SeenAt.
 	Witnessed bool
-	// Route caches the signed route.
-	Route atomic.Pointer[string]
+	// Route caches the signed route, and HiddenRoute that for the spectators of a delayed match.
+	Route, HiddenRoute atomic.Pointer[string]
 }
 
 // Cache holds the live and scheduled matches, those with an end request, a withheld end or an undecided ledger, and the stored nodes.
@@ -35,11 +35,14 @@ type LiveMatch struct {
 type Cache struct {
 	prefix string
 
-	mutex         sync.RWMutex
-	loaded        bool
-	revision      int64 // every change up to this one has been applied
-	matches       map[string]*LiveMatch
-	sorted        map[protocol.MatchState][]*LiveMatch // nil after a change
+	mutex    sync.RWMutex
+	loaded   bool
+	revision int64 // every change up to this one has been applied
+	matches  map[string]*LiveMatch
+	// ordered has the matches by ID, as they were before the changes to changedIDs. sorted is nil after a change.
+	ordered       []*LiveMatch
+	changedIDs    map[string]bool
+	sorted        map[protocol.MatchState][]*LiveMatch
 	nodes         map[string]Node
 	installations []string
 	revocations   revocationCache
@@ -48,7 +51,10 @@ type Cache struct {
 }
 
 func newCache(prefix string) *Cache {
-	return &Cache{prefix: prefix, matches: map[string]*LiveMatch{}, nodes: map[string]Node{}, revocations: newRevocationCache()}
+	return &Cache{
+		prefix: prefix, matches: map[string]*LiveMatch{}, changedIDs: map[string]bool{}, nodes: map[string]Node{},
+		revocations: newRevocationCache(),
+	}
 }
 
 // IsLoaded reports whether the cache was ever filled, from etcd or from a snapshot.
@@ -84,12 +90,30 @@ func (c *Cache) ListMatches(state protocol.MatchState) []*LiveMatch {
 	defer c.mutex.Unlock()
 	if c.sorted == nil {
 		c.sorted = map[protocol.MatchState][]*LiveMatch{}
-		for _, id := range slices.Sorted(maps.Keys(c.matches)) {
-			match := c.matches[id]
+		c.updateOrder()
+		for _, match := range c.ordered {
 			c.sorted[match.Record.State] = append(c.sorted[match.Record.State], match)
 		}
 	}
 	return c.sorted[state]
+}
+
+// updateOrder sorts only the changed matches, because lookups wait for it.
+func (c *Cache) updateOrder() {
+	remaining, next := c.ordered, make([]*LiveMatch, 0, len(c.matches))
+	for _, id := range slices.Sorted(maps.Keys(c.changedIDs)) {
+		index, wasCached := slices.BinarySearchFunc(remaining, id, func(match *LiveMatch, id string) int {
+			return strings.Compare(match.Record.Match, id)
+		})
+		if next, remaining = append(next, remaining[:index]...), remaining[index:]; wasCached {
+			remaining = remaining[1:]
+		}
+		if match := c.matches[id]; match != nil {
+			next = append(next, match)
+		}
+	}
+	next = append(next, remaining...)
+	c.ordered, c.changedIDs = next, map[string]bool{}
 }
 
 // ListNodes returns a copy of the stored nodes, by ID.
@@ -129,7 +153,7 @@ func (c *Cache) replaceAll(revision int64, pairs []*mvccpb.KeyValue) error {
 	}
 	c.loaded, c.revision, c.matches, c.sorted, c.nodes = true, revision, replacement.matches, nil, replacement.nodes
 	c.createdScheduleCount, c.installations = replacement.createdScheduleCount, replacement.installations
-	c.revocations = replacement.revocations
+	c.revocations, c.ordered, c.changedIDs = replacement.revocations, nil, replacement.changedIDs
 	return nil
 }
 
@@ -202,7 +226,7 @@ func (c *Cache) putMatch(match Match) {
 	if cached != nil && cached.Record.Revision >= match.Revision {
 		return
 	}
-	c.sorted = nil
+	c.sorted, c.changedIDs[match.Match] = nil, true
 	switch {
 	case !match.isCached():
 		delete(c.matches, match.Match)
@@ -216,7 +240,7 @@ func (c *Cache) putMatch(match Match) {
 func (c *Cache) deleteKey(key string) {
 	if id, ok := strings.CutPrefix(key, c.prefix+livePrefix); ok {
 		delete(c.matches, id)
-		c.sorted = nil
+		c.sorted, c.changedIDs[id] = nil, true
 	} else if id, ok := strings.CutPrefix(key, c.prefix+nodePrefix); ok {
 		delete(c.nodes, id)
 	} else if subject, ok := strings.CutPrefix(key, c.prefix+revokedSubjectPrefix); ok {

@@ -11,8 +11,11 @@ import (
 	"tuvalo.example/spectator/internal/cluster/revocation"
 )
 
-// snapshotInterval bounds how far the snapshot lags behind the cache.
-const snapshotInterval = time.Second
+// The snapshot lags behind the cache by snapshotInterval, or by snapshotPausePerMatch for each match if that is longer.
+const (
+	snapshotInterval      = time.Second
+	snapshotPausePerMatch = 250 * time.Microsecond
+)
 
 // snapshot lets a coordinator that restarts without a quorum issue tickets. It is
 // not synced: etcd replaces it as soon as there is a quorum.
@@ -67,7 +70,7 @@ func (s *Store) writeSnapshots(ctx context.Context) {
 	for writtenRevision := int64(0); ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():
-		case <-time.After(snapshotInterval):
+		case <-time.After(max(snapshotInterval, time.Duration(len(s.ListLiveMatches()))*snapshotPausePerMatch)):
 		}
 		if revision := s.getRevision(); revision != writtenRevision {
 			writtenRevision = revision

@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"math"
 	"math/rand/v2"
 	"net/http"
@@ -32,7 +31,6 @@ const (
 // receivedSnapshot is immutable.
 type receivedSnapshot struct {
 	*snapshot.Snapshot
-	version    membership.Version
 	receivedAt time.Duration
 	// currentAt is a time at which the coordinator had published no later version.
 	currentAt time.Duration
@@ -55,27 +53,32 @@ func (g *Gateway) FollowSnapshots(ctx context.Context) {
 	defer monitor.Wait()
 	monitor.Go(func() { g.monitorPartition(ctx) })
 	urls := g.runtime.Coordinators
-	for index := rand.IntN(len(urls)); ctx.Err() == nil; {
-		update, currentAt, err := g.fetchUpdate(ctx, httpClient, urls[index])
+	for follower := (&snapshot.Follower{Index: rand.IntN(len(urls))}); ctx.Err() == nil; {
+		url := urls[follower.Index%len(urls)]
+		update, currentAt, err := g.fetchUpdate(ctx, httpClient, url, follower.EncodeRequest(g.getSnapshot()))
 		if err == nil {
 			err = g.applyUpdate(update, currentAt)
 		}
 		if err != nil {
-			g.runtime.Logger.Debug("no snapshot update", "coordinator", urls[index], "error", err)
-			index = (index + 1) % len(urls)
-			_ = wait.Sleep(ctx, rand.N(snapshot.PublishInterval)) // the loop checks ctx
+			g.runtime.Logger.Debug("no snapshot update", "coordinator", url, "error", err)
 		}
+		_ = wait.Sleep(ctx, follower.RecordResult(err)) // the loop checks ctx
 	}
 }
 
-// fetchUpdate also returns the update's currentAt, which accounts for a slow transfer and for a backlog of updates.
-func (g *Gateway) fetchUpdate(ctx context.Context, httpClient *http.Client, url string) (*snapshot.Update, time.Duration, error) {
-	currentAt := clock.Now()
-	var known membership.Version
+// getSnapshot returns nil before the first update.
+func (g *Gateway) getSnapshot() *snapshot.Snapshot {
 	if latest := g.latest.Load(); latest != nil {
-		known = latest.version
+		return latest.Snapshot
 	}
-	body, _ := json.Marshal(known) // two integers always encode
+	return nil
+}
+
+// fetchUpdate also returns the update's currentAt, which accounts for a slow transfer and for a backlog of updates.
+func (g *Gateway) fetchUpdate(
+	ctx context.Context, httpClient *http.Client, url string, body []byte,
+) (*snapshot.Update, time.Duration, error) {
+	currentAt := clock.Now()
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
 	url = g.runtime.Self.Cluster.AddToURL(url + snapshot.UpdatePath)
@@ -100,10 +103,7 @@ func (g *Gateway) fetchUpdate(ctx context.Context, httpClient *http.Client, url 
 }
 
 func (g *Gateway) applyUpdate(update *snapshot.Update, currentAt time.Duration) error {
-	var previous *snapshot.Snapshot
-	if latest := g.latest.Load(); latest != nil {
-		previous = latest.Snapshot
-	}
+	previous := g.getSnapshot()
 	next, err := update.Apply(previous)
 	if err != nil {
 		return err
@@ -114,7 +114,7 @@ func (g *Gateway) applyUpdate(update *snapshot.Update, currentAt time.Duration) 
 	}
 	g.issuer.Update(clock.Now(), &next.Relays, topology.EveryRelay)
 	g.latest.Store(&receivedSnapshot{
-		Snapshot: next, version: update.Version, receivedAt: clock.Now(), currentAt: currentAt, lists: lists,
+		Snapshot: next, receivedAt: clock.Now(), currentAt: currentAt, lists: lists,
 	})
 	if g.OnPeerAvailable != nil && previous != nil && next.HasGainedPeer(&previous.Relays, g.runtime.Self) {
 		g.OnPeerAvailable()

@@ -123,7 +123,7 @@ func TestCoordinatorsTokenKeysDecide(t *testing.T) {
 		"added key, unverifiable token": {[]string{ownKey, "new"}, "a.b.c", forwardedStatus},
 		"removed key":                   {[]string{"new"}, ownToken, forwardedStatus},
 	} {
-		testenv.RequireNoError(t, f.applyUpdate(&snapshot.Update{Relays: snapshot.Relays{TokenKeys: test.keys}}, clock.Now()))
+		testenv.RequireNoError(t, f.applyUpdate(&snapshot.Update{IsFull: true, Relays: snapshot.Relays{TokenKeys: test.keys}}, clock.Now()))
 		if status := f.sendRequest(http.MethodGet, "/v1/matches", test.token, ""); status != test.expected {
 			t.Errorf("%s: status %d, expected %d", name, status, test.expected)
 		}

@@ -23,7 +23,7 @@ func (f *fixture) setSnapshot(age time.Duration) {
 	match := snapshot.Match{Route: "route"}
 	match.Match, match.State = "final", protocol.MatchLive
 	relays := snapshot.Relays{Members: []snapshot.Member{{Node: f.runtime.Self}}, Loads: []snapshot.Load{{}}}
-	update := &snapshot.Update{Relays: relays, Matches: []snapshot.Match{match}}
+	update := &snapshot.Update{IsFull: true, Relays: relays, Matches: []snapshot.Match{match}}
 	testenv.RequireNoError(f.t, f.applyUpdate(update, clock.Now()-age))
 }
 
@@ -101,10 +101,10 @@ func TestUpdateFromABacklogIsNotCurrent(t *testing.T) {
 	f.coordinator.HandleFunc(snapshot.UpdatePath, func(w http.ResponseWriter, request *http.Request) {
 		_ = log.Append(&snapshot.Snapshot{})
 		w.Header().Set(snapshot.LatestRevisionHeader, "20")
-		_, _ = w.Write(log.WaitForUpdate(request.Context(), membership.Version{}))
+		_, _ = w.Write(log.WaitForUpdate(request.Context(), snapshot.Request{}))
 	})
 	httpClient := membership.NewHTTPClient(f.runtime.Security.InternalClientTLS(cluster.RoleCoordinator))
-	update, currentAt, err := f.fetchUpdate(t.Context(), httpClient, f.internalURL)
+	update, currentAt, err := f.fetchUpdate(t.Context(), httpClient, f.internalURL, nil)
 	testenv.RequireNoError(t, err)
 	testenv.RequireNoError(t, f.applyUpdate(update, currentAt))
 	if status := f.sendRequest(http.MethodGet, "/v1/matches", f.mintToken(auth.ScopeWatch), ""); status != forwardedStatus {

@@ -3,10 +3,12 @@
 package snapshot
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"net/url"
 	"slices"
+	"sync"
 
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
@@ -16,9 +18,14 @@ import (
 
 // Snapshot is immutable.
 type Snapshot struct {
+	// Version is set by Update.Apply.
+	Version membership.Version
 	Relays
 	// Matches holds the live, scheduled and watched interrupted matches, by ID.
 	Matches map[string]Match
+
+	digestOnce sync.Once
+	digests    digestList
 }
 
 // Relays is the input of placement, and whatever else each update repeats.
@@ -120,14 +127,24 @@ type Update struct {
 	// Matches are new or changed. One without a Route keeps its Route and its Incarnation.
 	Matches        []Match  `json:"matches,omitempty"`
 	RemovedMatches []string `json:"removed_matches,omitempty"`
+	// KeptViewerCounts answers the Request.Digests whose hash is BaseHash, if IsFull. It has removedMatch for
+	// each digest, or the viewer count of that match if it stays in addition to Matches.
+	KeptViewerCounts []int  `json:"kept_viewer_counts,omitempty"`
+	BaseHash         []byte `json:"base_hash,omitempty"`
 }
 
-// Apply returns the snapshot that follows previous, which may be nil.
-func (u *Update) Apply(previous *Snapshot) (*Snapshot, error) {
-	next := &Snapshot{Relays: u.Relays, Matches: map[string]Match{}}
-	if previous != nil && !u.IsFull {
-		next.Matches = maps.Clone(previous.Matches)
-		if u.Members == nil {
+// Apply returns the snapshot that follows previous, which may be nil. It fails if u is a difference from another snapshot.
+func (u *Update) Apply(previous *Snapshot) (next *Snapshot, err error) {
+	next, previous = &Snapshot{Version: u.Version, Relays: u.Relays}, cmp.Or(previous, &Snapshot{})
+	switch {
+	case u.IsFull:
+		if next.Matches, err = u.listKeptMatches(previous); err != nil {
+			return nil, err
+		}
+	case previous.Matches == nil || u.Version.Generation != previous.Version.Generation || u.Version.Revision != previous.Version.Revision+1:
+		return nil, protocol.Errorf(protocol.CodeBadRequest, "update %v does not follow snapshot %v", u.Version, previous.Version)
+	default:
+		if next.Matches = maps.Clone(previous.Matches); u.Members == nil {
 			next.Members = previous.Members
 		}
 	}

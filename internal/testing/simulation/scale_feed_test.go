@@ -53,7 +53,7 @@ func (f *scaleFeed) publishSnapshot(now time.Duration, assignments map[string]cl
 }
 
 func (f *scaleFeed) deliverUpdate(now time.Duration) {
-	encoded, _ := f.log.GetUpdate(f.version)
+	encoded, _ := f.log.GetUpdate(snapshot.Request{Version: f.version})
 	if encoded == nil {
 		return
 	}
