@@ -89,6 +89,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [Placing viewers](placement.md)
 - [Keeping parents when relays come and go](stable-trees.md)
 - [Standbys and health when relays come and go](relays-come-and-go.md)
+- [Ten times the matches and relays](breadth.md)
 
 ## Encoders and origins
 

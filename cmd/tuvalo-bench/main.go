@@ -24,6 +24,7 @@ type commandLine struct {
 	Merge    mergeCommand    `cmd:"" help:"Judge a run by the shard files of all its hosts."`
 	Capacity capacityCommand `cmd:"" help:"Find the most viewers per relay core with which a scenario passes."`
 	History  historyCommand  `cmd:"" help:"Fill a cluster with finished matches, and check that they do not slow it down."`
+	Breadth  breadthCommand  `cmd:"" help:"Measure the coordinators under many live matches and simulated relays."`
 	Playback playbackCommand `cmd:"" help:"Measure what Chromium's player shows on slow and jittery links."`
 	Visit    visitCommand    `cmd:"" hidden:"" help:"Run one playback trial for a parent tuvalo-bench process."`
 	Trial    trialCommand    `cmd:"" hidden:"" help:"Run one capacity trial for a parent tuvalo-bench process."`

@@ -119,7 +119,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	return &b.report, ctx.Err()
 }
 
-func (b *benchmark) addMeasurement(m Measurement) { b.report.addMeasurement(b.Output, m) }
+func (b *benchmark) addMeasurement(m Measurement) { b.report.AddMeasurement(b.Output, m) }
 
 // measureDuration reports the seconds that action takes, unless it fails. limit is 0 if there is none.
 func (b *benchmark) measureDuration(name string, limit time.Duration, action func() error) error {

@@ -33,8 +33,8 @@ func (m Measurement) IsMissed() bool {
 // HasPassed reports whether every measurement is within its limits.
 func (r *Report) HasPassed() bool { return !slices.ContainsFunc(r.Measurements, Measurement.IsMissed) }
 
-// addMeasurement also prints m to output.
-func (r *Report) addMeasurement(output io.Writer, m Measurement) {
+// AddMeasurement also prints m to output.
+func (r *Report) AddMeasurement(output io.Writer, m Measurement) {
 	if math.IsNaN(m.Value + m.Max) {
 		m = Measurement{Name: m.Name, Error: "no sample"}
 	}
