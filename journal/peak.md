@@ -187,3 +187,6 @@ Two of its viewers had joined 1.3 s before that stall ended, and missed 43 and 4
 The first guess was that the stall had looked like a slow link. In fact both viewers had started at a keyframe that was 1.3 s old, and the frames expired while they caught up.
 A joiner's margin allowed for a failover, but not for a stall. It now grows by the time that the relay has lost in the last second, so on such a host more joiners wait for the next keyframe.
 In the scheduler's simulation, a stall of 400 to 900 ms just after the join cost 29 of 3,000 viewers a frame, and none with a margin of that length. A stall that is much longer than the recent ones can still do so.
+
+The question stays open for `d39e9849`, which has that margin, and also plans writes by the frames' age and sends heartbeats as differences. An edge machine also runs its viewers, so a long stall there
+invalidates the run. The next run therefore has three spare edges, and leaves out, before it starts, the three that lose the most CPU time in 10 s of load. The other roles get no spares.
