@@ -190,3 +190,21 @@ In the scheduler's simulation, a stall of 400 to 900 ms just after the join cost
 
 The question stays open for `d39e9849`, which has that margin, and also plans writes by the frames' age and sends heartbeats as differences. An edge machine also runs its viewers, so a long stall there
 invalidates the run. The next run therefore has three spare edges, and leaves out, before it starts, the three that lose the most CPU time in 10 s of load. The other roles get no spares.
+
+**That run was invalid too, and one fast viewer lost frames.** It took 14 core-hours. All hosts were busier: the edges that were left out lost 37 to 66% in the ranking, and two that were used lost 30 and 36%.
+
+| Figure | Value |
+|---|---|
+| `fast_frame_loss`; the other nine counters; refused viewers | 59; 0; 0 |
+| Expectations that hold | 15 of 23 |
+| p99 frame age: headline, ranked, ending, starting | **180, 172,** 84, **182** ms |
+| Worst freeze of a fast viewer; worst p99 first frame | 1,170 ms, and **1,128** for the headline; **1,101** ms |
+| Frames saved and replayed; worst p99 save latency outside faults | All 866,731; **1,096** ms |
+| Withheld CPU time over the run: median machine, the three origins, worst edge | 15%; 25, 29 and 32%; 36% |
+
+For 4 s samples, the origins lost up to 59, 54 and 83%, and all three reported stalls within the first 10 s, so no match had a steady origin to move to. The frame age was about equal on all relays, so it arose
+above them. No run separated that from the new write plan. No viewer lost a frame to an origin, not even in the kill.
+
+The one viewer was again a joiner that started at a keyframe 1.3 s old, on the edge whose load generator fell behind. That host was losing about half of its time, so the new margin was evidently far below the 0.5 s that was meant.
+It came from the lateness of one timer, which misses short stalls and those of other cores. It now also follows the withheld share that the kernel reports. That has not run on several machines. The margin probably also
+caused the late first frames, so on such hosts the limits on frame loss and on the first frame conflict.

@@ -105,7 +105,7 @@ type Status struct {
 	IsMovingViewers bool
 	// AvailableCoreCount is what the quota and the host's stalls leave.
 	AvailableCoreCount float64
-	// StallTime is for about how much of the last second the process did not run.
+	// StallTime is for about how much of the next second the process will not run.
 	StallTime time.Duration
 	// SuspectsUplink asks for a Verdict after every write.
 	SuspectsUplink bool
@@ -262,7 +262,7 @@ func (c *Controller) GetStatus() Status {
 	status := Status{
 		Lacking: lacking, Utilizations: c.getUtilizations(load), IsBusy: c.cpu.isBusy,
 		HasDelayedViewers: c.isOverloaded() || c.isCPULate(), AvailableCoreCount: c.supply.getAvailableCoreCount(),
-		IsMovingViewers: len(c.migration.asked) > 0, StallTime: c.supply.stallTime,
+		IsMovingViewers: len(c.migration.asked) > 0, StallTime: c.supply.predictStallTime(),
 		SuspectsUplink: c.uplink.isSuspect(), UplinkRate: c.getUplinkRate(), ReplayRate: c.getReplayRate(),
 		ViewerCount: int(load.viewerCount), RelayCount: c.relays.members.Len(), StandbyCount: int(c.standbyCount),
 		ReplayCount: int(c.replays.total.descriptorCount), MoveRequestCount: c.moveRequestCount,

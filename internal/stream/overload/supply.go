@@ -39,6 +39,11 @@ func (s *cpuSupply) addStall(elapsed, stall time.Duration) {
 	s.stallTime = stall + time.Duration(float64(s.stallTime)*math.Exp(-utilization.GetRatio(elapsed, stallTimeConstant)))
 }
 
+// predictStallTime also uses the lost share, because a hypervisor can stop a loop's core without delaying the monitor's timer.
+func (s *cpuSupply) predictStallTime() time.Duration {
+	return max(s.stallTime, time.Duration(s.lost.Share*float64(stallTimeConstant)))
+}
+
 func (s *cpuSupply) getAvailableCoreCount() float64 { return s.coreCount * (1 - s.lost.Share) }
 
 func (s *cpuSupply) isDiminished() bool {

@@ -94,6 +94,17 @@ func TestViewersDoNotReturnBetweenStalls(t *testing.T) {
 	requireBetween(t, "available cores", h.GetStatus().AvailableCoreCount, 0.35, 0.5)
 }
 
+func TestStallTimeFollowsStallsAndWithheldTime(t *testing.T) {
+	h := newHost(100)
+	h.Update(h.now, Sample{Stall: 300 * time.Millisecond})
+	requireBetween(t, "seconds after a stall", h.GetStatus().StallTime.Seconds(), 0.29, 0.31)
+	h.advance(10 * time.Second)
+	requireBetween(t, "seconds on a steady host", h.GetStatus().StallTime.Seconds(), 0, 0.001)
+	h.lostShare = 0.5
+	h.advance(5 * time.Second)
+	requireBetween(t, "seconds without a late timer", h.GetStatus().StallTime.Seconds(), 0.45, 0.55)
+}
+
 func TestNobodyIsAskedToMoveForOnePauseOrOnAFullNodeOrWithRoomLeft(t *testing.T) {
 	paused, full, light := newHost(1800), newHost(1800), newHost(400)
 	paused.lostShare, light.lostShare = 1, 0.6
