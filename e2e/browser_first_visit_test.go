@@ -23,6 +23,7 @@ import (
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/localcluster"
+	"tuvalo.example/spectator/internal/session/subscription"
 	"tuvalo.example/spectator/internal/testing/bench/kernellink"
 	"tuvalo.example/spectator/internal/testing/bench/link"
 	"tuvalo.example/spectator/internal/testing/linktest"
@@ -97,19 +98,35 @@ func TestBrowserFirstVisit(t *testing.T) {
 	})
 }
 
+func addJoinProbe(t *testing.T, tab *browserTab) {
+	tab.runBeforePages(string(testenv.Must(os.ReadFile("testdata/browser/join-probe.js"))(t)))
+}
+
+func waitForJoinTimes(t *testing.T, tab *browserTab) map[string]float64 {
+	tab.waitUntil("joinTimes.picture && joinTimes.keyframe")
+	return testenv.Must(evaluateScript[map[string]float64](tab, "joinTimes"))(t)
+}
+
 func checkVisitCost(t *testing.T, relay *localcluster.Node, path string) {
 	const maxRequestCount, maxByteCount = 5, 60_000
 	const socketCount = 1 // the standby, which bypasses the proxy
 	proxy := startCountingProxy(t, relay.PublicURL)
 	// Chromium caches nothing from a server whose certificate error it has ignored, unless it trusts the key.
 	tab := startBrowser(t, chromedp.Flag("ignore-certificate-errors-spki-list", proxy.keyHash))
+	addJoinProbe(t, tab)
 	visitPage := func() []string {
 		tab.runActions(chromedp.Navigate("about:blank"), chromedp.Navigate(proxy.url+path))
 		tab.waitUntil("player.state === 'playing'")
 		return proxy.takeRequests()
 	}
 	paths, byteCount := visitPage(), proxy.byteCount.Load()
-	t.Logf("the first visit takes %d bytes for %v", byteCount, paths)
+	times := waitForJoinTimes(t, tab)
+	t.Logf("the first visit takes %d bytes for %v; the steps in ms are %v", byteCount, paths, times)
+	// A join that a busy machine has not answered within HedgeDelay also requests one ticket.
+	isHedged := times["subscription"]-times["worker"] >= float64(subscription.ViewerTiming.HedgeDelay.Milliseconds())
+	if index := slices.Index(paths, "/v1/matches/final/watch"); isHedged && index >= 0 {
+		paths = slices.Delete(paths, index, index+1)
+	}
 	if len(paths)+socketCount > maxRequestCount || byteCount > maxByteCount {
 		t.Errorf("expected at most %d requests and %d bytes", maxRequestCount, maxByteCount)
 	}
@@ -125,10 +142,9 @@ func checkVisitRoundTrips(t *testing.T, relay *localcluster.Node, path string) {
 	roundTrip := testenv.Must(time.ParseDuration(cmp.Or(os.Getenv("VISIT_ROUND_TRIP"), "500ms")))(t)
 	linktest.ShapePorts(t, kernellink.Config{Profile: link.NewConstant(20_000, roundTrip, roundTrip)}, relay.Public.Port)
 	tab := startBrowser(t)
-	tab.runBeforePages(string(testenv.Must(os.ReadFile("testdata/browser/join-probe.js"))(t)))
+	addJoinProbe(t, tab)
 	tab.runActions(chromedp.Navigate(relay.PublicURL + path))
-	tab.waitUntil("joinTimes.picture && joinTimes.keyframe")
-	times := testenv.Must(evaluateScript[map[string]float64](tab, "joinTimes"))(t)
+	times := waitForJoinTimes(t, tab)
 	roundTripMillis, keyframeMillis := float64(roundTrip.Milliseconds()), times["keyframe"]-times["subscription"]
 	t.Logf("the first picture takes %.1f round trips and %.0f ms for the keyframe; the steps in ms are %v",
 		(times["picture"]-keyframeMillis)/roundTripMillis, keyframeMillis, times)
