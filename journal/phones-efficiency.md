@@ -35,6 +35,20 @@ Each cell is before and after. The first four rows are `BenchmarkPhones` with `-
 
 Writes per second are unchanged, except at 500 kbit/s, where they rise from 6.1 to 6.9. With the late driver, and on generated links, there are 15 to 19% more reconnections.
 
+## On kernel links
+
+Each figure is one run on a shared machine, and the phases of the streams differ between runs by enough to move an efficiency by about a point.
+
+| Run | Result |
+|---|---|
+| `main_job` on 20 cores | It passes. Phones have a frame efficiency of 0.791, a median longest freeze of 3,625 ms, 384 reconnections, and first frames of 1,546 ms at the median and 6,103 at p99. Fast viewers have 271 and 840 ms. No relay was full, so the late driver's gain is shown only in the model |
+| The links of `weak_links`, `phone_networks` and `short_queues`, with 20 to 50 viewers each | No violation on `6194cdb`, before these rules, or with their first version. Before them, frame efficiency was between 2.1 points below and 0.3 above that of `6194cdb`. With them it is 0.4 to 3.7 above. At 3% loss, 40 viewers reconnected 8, 18 and 32 times |
+| 500 kbit/s in those runs | Base efficiency 0.34, 0.67 and 0.74 |
+| `slow_phones` at full size, with that first version | 11 of 12 expectations. `partial_three` has a base efficiency of 0.69. `audio_only` misses 1.97% of its sound, and may miss 2% |
+| `link-combinations --seed 55217 --duration 50s`, before and after | No violation, and a mean frame efficiency of 0.79 in both. Single links change by up to 0.02 either way. The median longest freeze is 1,372 and 1,325 ms |
+| Chromium at 500 kbit/s | `6194cdb`: 87 to 97% frozen, at 0.4 to 1.3 frames/s, in three runs. Now: 71 to 77%, at 1.7 to 2.3, in four. An earlier figure of 52% was for another stream, a real game |
+| Chromium at 800 kbit/s | `6194cdb`: 46 to 50% frozen, and a first picture after 4.9 to 5.0 s. Now: 11 to 18%, and 2.7 to 5.0 s |
+
 ## What failed
 
 | Guess | Result |
@@ -47,6 +61,7 @@ Writes per second are unchanged, except at 500 kbit/s, where they rise from 6.1 
 | No larger window for keyframes on a narrow link | 0.30 instead of 0.61 at 500 kbit/s and 150 ms. The first flight still overflows |
 | No Deadline for old frames on a steady, slow link | 14 instead of 31 reconnections, but 1 of 1,500 weak resumers got a late frame |
 | A joiner pauses before the next keyframe, or counts as slow up to 1.2 times the stream | Under 10 ms of the median first frame |
+| A smaller first flight for a joiner with sound | At 150 to 250 kbit/s, the sound starts after 2.0 s instead of 2.7. But the median first frame at 1,300 kbit/s takes 1,494 ms instead of 1,207 |
 | A joiner's least margin of 150 ms instead of 330 | 90 ms of the median with outages. [It costs late frames](slow-joiners.md), so it was not kept |
 
 ## The targets that remain missed
@@ -57,3 +72,10 @@ Writes per second are unchanged, except at 500 kbit/s, where they rise from 6.1 
 - **Half the reconnections.** The relay's failure moves a quarter to a third of the phones, which is about the whole target. The others are new connections that meet an outage while their frames have a Deadline, which [no sender can do without](bp2-late-frames.md).
 - **First frames.** Without handshakes, the model's median is 1,020 ms. The handshakes add three round trips, or six for a join that gets only a ticket. The p99 is a viewer whose first keyframe meets an outage.
 - **`partial_three` of `slow_phones`,** with a base efficiency of 0.85. The optimum ignores audio, and the client's rule that the uplink's delay counts as age. With both, the optimum itself has 0.90.
+- **At most 10% frozen at 800 kbit/s.** No GOP is missing any more. A GOP's last picture, from about 0.7 s into it, is drawn at the player's limit of 1.8 s, and a keyframe of mean size arrives at an age of 1 s. That leaves 0.5 s, so each larger keyframe causes a freeze.
+- **A first picture within 3.2 s there.** The page's socket opens after 1.75 s. The target then holds only if the cached keyframe is young enough, and otherwise the viewer waits for the next.
+
+## Open
+
+In the model, some joiners at 150 to 200 kbit/s never receive anything: their first chunk takes longer than the silence timeout, so they move to the standby again and again.
+The model's standby is always ready, whereas a real one needs a handshake through the same queue. On kernel links, 60 such viewers reconnected 22 times, a relay's failure included.

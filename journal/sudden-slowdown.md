@@ -22,7 +22,7 @@ The model has 96 viewers in each cell, with 48 kbit/s of audio. Cells are the me
 | **At 40 ms beyond the jitter, and on ample links too** | 525 | 411 | 3,613 | 52 |
 
 In the first two columns the median viewer now misses none. With `tuvalo-bench playback --sound` and a tolerance of 65 ms, the gaps of `slowdown_250` were 3.7 and 2.0 s instead of 5.9 and 5.0.
-Those of `slowdown_1200` were 0.35 and 0.50 s instead of 0.53 and 0.58, and `jitter_300` had none either way. The player's gaps include the time for which
+Those of `slowdown_1200` were 0.35 and 0.50 s instead of 0.53 and 0.58, and `jitter_300` had none either way. With the final tolerance, four seeds of `slowdown_250` had 3.5, 2.0, 1.2 and 1.2 s. The player's gaps include the time for which
 late but valid sound pauses the playback.
 
 A relay that batches its writes does not read TCP's state for a near link of four times the stream, because those are most of its viewers and it is short of CPU.
