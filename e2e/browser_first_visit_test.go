@@ -28,6 +28,7 @@ import (
 	"tuvalo.example/spectator/internal/testing/bench/link"
 	"tuvalo.example/spectator/internal/testing/linktest"
 	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
 )
 
 // countingProxy records the requests and the bytes, with TLS and without video, that a browser's visits cost.
@@ -93,6 +94,8 @@ func TestBrowserFirstVisit(t *testing.T) {
 		m := startBrowserMatch(t, localcluster.Spec{TLS: true}, fullMatchKbps)
 		path := "/watch?match=final#token=" + testenv.Must(m.cluster.MintToken(auth.ScopeWatch, "final"))(t)
 		relay := m.cluster.ListNodes(cluster.RoleRelay)[0]
+		// Until its snapshot has the new match, a relay refers a join to a ticket request.
+		waitForSnapshotTicket(t, m.cluster, func(protocol.Ticket) bool { return true })
 		checkVisitCost(t, relay, path)
 		checkVisitRoundTrips(t, relay, path)
 	})
