@@ -100,8 +100,8 @@ func (c *Catalog) StoreTombstone(ctx context.Context, match store.Match) error {
 }
 
 // forgetDeletedMatches removes all but the latest DeletedRecordLimit of records, or all from a full etcd.
-func (c *Catalog) forgetDeletedMatches(ctx context.Context, records []*matchindex.Entry) (err error) {
-	slices.SortFunc(records, func(first, second *matchindex.Entry) int { return cmp.Compare(first.Revision, second.Revision) })
+func (c *Catalog) forgetDeletedMatches(ctx context.Context, records []matchindex.Entry) (err error) {
+	slices.SortFunc(records, func(first, second matchindex.Entry) int { return cmp.Compare(first.Revision, second.Revision) })
 	if !errors.Is(c.Store.CheckWritable(), store.ErrFull) {
 		records = records[:max(0, len(records)-c.DeletedRecordLimit)]
 	}

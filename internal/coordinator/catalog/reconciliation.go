@@ -154,7 +154,7 @@ func (r *reconciliation) checkSettled(ctx context.Context, live []comparison) er
 	r.VisitSettled(0, func(nodes *matchindex.NodeSet) bool {
 		answerCount := r.CountAnswers(nodes.Holders)
 		return answerCount < nodeapi.Quorum && answerCount < len(r.Results)
-	}, func(entry *matchindex.Entry) bool {
+	}, func(entry matchindex.Entry) bool {
 		entries[entry] = true
 		return true
 	})

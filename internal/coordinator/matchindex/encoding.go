@@ -23,14 +23,26 @@ const (
 	flagKeyHasID = 1 << 2
 )
 
+func (e *Entry) encodeFlags() (flags byte) {
+	if e.isExempt {
+		flags |= flagExempt
+	}
+	if e.isImported {
+		flags |= flagImported
+	}
+	return flags
+}
+
+func (e *Entry) decodeFlags(flags byte) {
+	e.isExempt, e.isImported = flags&flagExempt != 0, flags&flagImported != 0
+}
+
 // Encode omits the ID and the revision, which etcd supplies.
 func (e *Entry) Encode() []byte {
-	var flags byte
+	flags := e.encodeFlags()
 	key, hasID := strings.CutPrefix(string(e.Key), e.ID)
-	for flag, isSet := range map[byte]bool{flagExempt: e.isExempt, flagImported: e.isImported, flagKeyHasID: hasID} {
-		if isSet {
-			flags |= flag
-		}
+	if hasID {
+		flags |= flagKeyHasID
 	}
 	data := []byte{encodingVersion, byte(e.class), flags}
 	for _, number := range []uint64{e.Fingerprint, uint64(e.endedAt), uint64(e.uptime)} {
@@ -46,11 +58,11 @@ func DecodeEntry(id []byte, revision int64, data []byte) *Entry {
 	}
 	flags, keyEnd := data[2], fixedSize+int(data[fixedSize-1])
 	entry := &Entry{
-		Revision: revision, class: class(data[1]), isExempt: flags&flagExempt != 0, isImported: flags&flagImported != 0,
+		Revision: revision, class: class(data[1]),
 		Fingerprint: binary.BigEndian.Uint64(data[3:]), endedAt: int64(binary.BigEndian.Uint64(data[11:])),
 		uptime: time.Duration(binary.BigEndian.Uint64(data[19:])), Nodes: &NodeSet{name: string(data[keyEnd:])},
 	}
-	if flags&flagKeyHasID != 0 {
+	if entry.decodeFlags(flags); flags&flagKeyHasID != 0 {
 		entry.Key = cluster.MatchKey(string(id) + string(data[fixedSize:keyEnd]))
 		entry.ID = string(entry.Key[:len(id)])
 	} else {

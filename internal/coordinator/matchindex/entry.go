@@ -1,9 +1,7 @@
 package matchindex
 
 import (
-	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
@@ -37,6 +35,8 @@ type NodeSet struct {
 	// Archives and Holders are as in cluster.ReplicaSet, and Retired are its RetiredArchives.
 	Archives, Holders, Retired []string
 	name                       string
+	// number identifies the set among those of its Index.
+	number int64
 }
 
 // IsStoring reports whether node may store a record of the matches.
@@ -44,7 +44,7 @@ func (n *NodeSet) IsStoring(node string) bool {
 	return slices.Contains(n.Holders, node) || slices.Contains(n.Retired, node)
 }
 
-// Entry outlines one revision of a record. It is immutable once an Index has it.
+// Entry outlines one revision of a record. Two that one Snapshot returns for the same record are equal.
 type Entry struct {
 	ID       string
 	Key      cluster.MatchKey
@@ -80,9 +80,6 @@ func NewEntry(source Source) *Entry {
 		endedAt: max(source.EndedAt.UnixMicro(), 0), uptime: source.EndUptime, shard: uint16(source.Key().GetShard()),
 		isExempt: source.IsKept() || len(source.Archives) == 0, isImported: source.IsEndImported,
 	}
-	if name := entry.Key.Name(); name == entry.ID {
-		entry.ID = name // which shares the memory of the key
-	}
 	switch classes := classesByState[source.State]; {
 	case !source.IsConfirmed || len(classes) == 0:
 		return entry
@@ -110,31 +107,4 @@ func (e *Entry) isUnsettled() bool {
 // isMoving reports whether a settled record has a retiring node, or too few nodes.
 func (e *Entry) isMoving() bool {
 	return e.Fingerprint != 0 && (len(e.Nodes.Archives) < replicaCount || len(e.Nodes.Holders) > len(e.Nodes.Archives))
-}
-
-func compareIDs(first, second *Entry) int { return strings.Compare(first.ID, second.ID) }
-
-// compareEnds puts the newest first.
-func compareEnds(first, second *Entry) int {
-	if first.endedAt != second.endedAt {
-		return cmp.Compare(second.endedAt, first.endedAt)
-	}
-	return compareIDs(first, second)
-}
-
-func compareKeys(first, second *Entry) int {
-	if first.shard != second.shard {
-		return cmp.Compare(first.shard, second.shard)
-	} else if first.Key != second.Key {
-		return cmp.Compare(first.Key, second.Key)
-	}
-	return compareIDs(first, second)
-}
-
-// compareAges puts the oldest first. Both ends must be imported, or neither.
-func compareAges(first, second *Entry) int {
-	if !first.isImported && first.uptime != second.uptime {
-		return cmp.Compare(first.uptime, second.uptime)
-	}
-	return compareEnds(second, first)
 }

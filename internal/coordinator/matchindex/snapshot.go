@@ -3,7 +3,6 @@ package matchindex
 import (
 	"iter"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -13,9 +12,10 @@ import (
 
 // Snapshot is an immutable state of an Index. The cost of its methods does not depend on the entries that they omit.
 type Snapshot struct {
-	views         [viewCount]view
+	views         [viewCount]packedSet
 	digests       map[string]*nodeapi.ShardDigests // by node
 	settledCounts map[*NodeSet]int
+	nodeSets      map[int64]*NodeSet // by number
 }
 
 var emptyDigests nodeapi.ShardDigests
@@ -32,54 +32,81 @@ func (s *Snapshot) GetDigests(node string) *nodeapi.ShardDigests {
 func (s *Snapshot) CountSettled() iter.Seq2[*NodeSet, int] { return maps.All(s.settledCounts) }
 
 // FindKey returns nil if key has no record, or a deleted one.
-func (s *Snapshot) FindKey(key cluster.MatchKey) (found *Entry) {
-	s.views[viewByKey].Ascend(&Entry{Key: key, shard: uint16(key.GetShard())}, func(entry *Entry) bool {
-		if entry.Key == key {
-			found = entry
-		}
-		return false
-	})
-	return found
+func (s *Snapshot) FindKey(key cluster.MatchKey) *Entry {
+	if item, isFound := s.views[viewByKey].findPrefix(string(appendKey(nil, key))); isFound {
+		return new(s.parseKeyItem(item))
+	}
+	return nil
 }
 
-func (v view) listShards(first, end int) iter.Seq[*Entry] {
-	return func(yield func(*Entry) bool) {
-		v.Ascend(&Entry{shard: uint16(first)}, func(entry *Entry) bool { return entry.GetShard() < end && yield(entry) })
+func (s *Snapshot) findID(id string) (_ Entry, isFound bool) {
+	for listed := range classCount {
+		if item, hasPrefix := s.views[viewByID+int(listed)].findPrefix(id); hasPrefix && parseItemID(item) == id {
+			item, _ = s.views[listed.getKeyView()].findPrefix(string(appendKeyAndID(nil, parseItemKey(item), id)))
+			return s.parseKeyItem(item), true
+		}
+	}
+	return Entry{}, false
+}
+
+func (s *Snapshot) listShards(view, first, end int) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		for item := range s.views[view].listFrom(string(appendShard(nil, first))) {
+			if entry := s.parseKeyItem(item); entry.GetShard() >= end || !yield(entry) {
+				return
+			}
+		}
 	}
 }
 
 // ListShards yields the records that are not deleted, in the shards from first until before end.
-func (s *Snapshot) ListShards(first, end int) iter.Seq[*Entry] {
-	return s.views[viewByKey].listShards(first, end)
+func (s *Snapshot) ListShards(first, end int) iter.Seq[Entry] {
+	return s.listShards(viewByKey, first, end)
 }
 
 // ListUnsettled is ListShards for the records that digests do not cover, except those that have ended without archive nodes.
-func (s *Snapshot) ListUnsettled(first, end int) iter.Seq[*Entry] {
-	return s.views[viewUnsettled].listShards(first, end)
+func (s *Snapshot) ListUnsettled(first, end int) iter.Seq[Entry] {
+	return s.listShards(viewUnsettled, first, end)
 }
 
 // ListMoving is ListShards for the settled records that have a retiring node, or fewer than three nodes.
-func (s *Snapshot) ListMoving(first, end int) iter.Seq[*Entry] {
-	return s.views[viewMoving].listShards(first, end)
+func (s *Snapshot) ListMoving(first, end int) iter.Seq[Entry] {
+	return s.listShards(viewMoving, first, end)
 }
 
 // ListDeleted returns the deleted records in a new slice.
-func (s *Snapshot) ListDeleted() []*Entry { return s.views[viewByID+int(classDeleted)].Items() }
+func (s *Snapshot) ListDeleted() []Entry {
+	return slices.Collect(s.listShards(viewDeleted, 0, cluster.ShardCount))
+}
+
+func (s *Snapshot) listEnds(view int) iter.Seq[agedEnd] {
+	return func(yield func(agedEnd) bool) {
+		s.views[view].listFrom("")(func(item string) bool { return yield(parseAgeItem(view, item)) })
+	}
+}
+
+func (s *Snapshot) getEntry(end agedEnd) Entry {
+	entry, _ := s.findID(end.id) // every entry has an item by ID
+	return entry
+}
 
 // ListOldest yields the ends that retention may delete, oldest first. An imported one is merged among the others by its wall-clock time.
-func (s *Snapshot) ListOldest() iter.Seq[*Entry] {
-	return func(yield func(*Entry) bool) {
-		marked, imported := s.views[viewOldestMarked].Iter(), s.views[viewOldestImported].Iter()
-		for hasMarked, hasImported := marked.First(), imported.First(); hasMarked || hasImported; {
-			var entry *Entry
-			if !hasMarked || hasImported && imported.Item().endedAt < marked.Item().endedAt {
-				entry = imported.Item()
-				hasImported = imported.Next()
+func (s *Snapshot) ListOldest() iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		readMarked, stopMarked := iter.Pull(s.listEnds(viewOldestMarked))
+		defer stopMarked()
+		readImported, stopImported := iter.Pull(s.listEnds(viewOldestImported))
+		defer stopImported()
+		marked, hasMarked := readMarked()
+		for imported, hasImported := readImported(); hasMarked || hasImported; {
+			end := marked
+			if !hasMarked || hasImported && imported.endedAt < marked.endedAt {
+				end = imported
+				imported, hasImported = readImported()
 			} else {
-				entry = marked.Item()
-				hasMarked = marked.Next()
+				marked, hasMarked = readMarked()
 			}
-			if !yield(entry) {
+			if !yield(s.getEntry(end)) {
 				return
 			}
 		}
@@ -88,18 +115,20 @@ func (s *Snapshot) ListOldest() iter.Seq[*Entry] {
 
 // ListOlderThan yields those of ListOldest whose ages are about minAge or more, with those ages. The age of a match
 // is the smaller of those that the wall-clock time now and uptime give.
-func (s *Snapshot) ListOlderThan(minAge time.Duration, now time.Time, uptime time.Duration) iter.Seq2[*Entry, time.Duration] {
-	return func(yield func(*Entry, time.Duration) bool) {
-		isStopped := uptime < minAge
-		for _, index := range []int{viewOldestMarked, viewOldestImported} {
-			s.views[index].Scan(func(entry *Entry) bool {
-				wallAge, uptimeAge := now.Sub(time.UnixMicro(entry.endedAt)), uptime-entry.uptime
-				if isStopped || entry.isImported && wallAge < minAge || !entry.isImported && uptimeAge < minAge {
-					return false
+func (s *Snapshot) ListOlderThan(minAge time.Duration, now time.Time, uptime time.Duration) iter.Seq2[Entry, time.Duration] {
+	return func(yield func(Entry, time.Duration) bool) {
+		if uptime < minAge {
+			return
+		}
+		for _, view := range []int{viewOldestMarked, viewOldestImported} {
+			for end := range s.listEnds(view) {
+				wallAge, uptimeAge := now.Sub(time.UnixMicro(end.endedAt)), uptime-end.uptime
+				if view == viewOldestImported && wallAge < minAge || view == viewOldestMarked && uptimeAge < minAge {
+					break
+				} else if age := min(wallAge, uptimeAge); age >= minAge && !yield(s.getEntry(end), age) {
+					return
 				}
-				isStopped = min(wallAge, uptimeAge) >= minAge && !yield(entry, min(wallAge, uptimeAge))
-				return true
-			})
+			}
 		}
 	}
 }
@@ -130,46 +159,52 @@ func (s *Snapshot) SelectIDs(after string, limit int) (ids []string, next string
 
 func (s *Snapshot) selectPage(query cluster.ListQuery, classes []class) (ids []string, next string, err error) {
 	after, before := query.GetCursorRange()
-	firstView, start, end := viewByID, &Entry{ID: after}, &Entry{ID: before}
+	firstView := viewByID
 	if query.IsByEnd {
 		firstView = viewByEnd
-		if start, err = parseEndCursor(after); err != nil {
+		if after, err = convertEndCursor(after); err != nil {
 			return nil, "", err
 		}
-		end, _ = parseEndCursor(before) // it comes from FormatEndCursor
+		before, _ = convertEndCursor(before) // it comes from FormatEndCursor
 	}
-	var entries []*Entry
-	compare := s.views[firstView].compare
+	var positions []string // IDs, or items by end
 	for _, listed := range classes {
-		maxCount := len(entries) + query.Limit + 1
-		s.views[firstView+int(listed)].Ascend(start, func(entry *Entry) bool {
-			if before != "" && compare(entry, end) >= 0 {
-				return false
-			} else if compare(entry, start) > 0 {
-				entries = append(entries, entry)
+		maxCount := len(positions) + query.Limit + 1
+		for position := range s.views[firstView+int(listed)].listFrom(after) {
+			if !query.IsByEnd {
+				position = parseItemID(position)
 			}
-			return len(entries) < maxCount
-		})
+			if len(positions) >= maxCount || before != "" && position >= before {
+				break
+			} else if position > after {
+				positions = append(positions, position)
+			}
+		}
 	}
-	if slices.SortFunc(entries, compare); len(entries) > query.Limit {
-		entries = entries[:query.Limit]
-		last := entries[query.Limit-1]
-		next = query.FormatCursor(&cluster.MatchRecord{Assignment: cluster.Assignment{Match: last.ID}, EndedAt: time.UnixMicro(last.endedAt)})
+	slices.Sort(positions)
+	for index, id := range positions[:min(len(positions), query.Limit)] {
+		var endedAt int64
+		if query.IsByEnd {
+			endedAt, id = parseEndItem(id)
+		}
+		if ids = append(ids, id); index == query.Limit-1 && len(positions) > query.Limit {
+			next = query.FormatCursor(&cluster.MatchRecord{Assignment: cluster.Assignment{Match: id}, EndedAt: time.UnixMicro(endedAt)})
+		}
 	}
-	return ListIDs(entries), next, nil
+	return ids, next, nil
 }
 
-// parseEndCursor takes the empty cursor for one that precedes all.
-func parseEndCursor(cursor string) (*Entry, error) {
+// convertEndCursor returns the item by end at cursor, or "" for the empty cursor.
+func convertEndCursor(cursor string) (string, error) {
 	if cursor == "" {
-		return &Entry{endedAt: math.MaxInt64}, nil
+		return "", nil
 	}
 	endedAt, id, err := cluster.ParseEndCursor(cursor)
-	return &Entry{ID: id, endedAt: endedAt.UnixMicro()}, err
+	return string((&Entry{ID: id, endedAt: endedAt.UnixMicro()}).appendEndItem(nil)), err
 }
 
 // ListIDs returns the ID of each of entries.
-func ListIDs(entries []*Entry) []string {
+func ListIDs(entries []Entry) []string {
 	ids := make([]string, len(entries))
 	for index, entry := range entries {
 		ids[index] = entry.ID

@@ -31,8 +31,8 @@ func (a *Auditor) runRetention(ctx context.Context, usages retention, nodes *sur
 	}
 	removed, failedNodes, now := a.listRemovedNodes(), map[string]bool{}, time.Now()
 	isAdded := entrySet{}
-	addCandidates := func(entries []*matchindex.Entry) error {
-		entries = slices.DeleteFunc(entries, func(entry *matchindex.Entry) bool { return isAdded[entry] || !isAdded.addEntry(entry) })
+	addCandidates := func(entries []matchindex.Entry) error {
+		entries = slices.DeleteFunc(entries, func(entry matchindex.Entry) bool { return isAdded[entry] || !isAdded.addEntry(entry) })
 		return a.visitMatches(ctx, matchindex.ListIDs(entries), removed, failedNodes, selectAll, func(match store.Match, copies *matchCopies) {
 			usages.addMatch(copies, match.Revision, match.EndMark)
 		})
@@ -69,7 +69,7 @@ func (r retention) listByteCounts(nodes *survey.Survey) map[string]int64 {
 }
 
 // addOldestBySize passes the oldest matches of each node to addCandidates, until the others fit in its limit.
-func (r retention) addOldestBySize(snapshot *matchindex.Snapshot, byteCounts map[string]int64, addCandidates func([]*matchindex.Entry) error) error {
+func (r retention) addOldestBySize(snapshot *matchindex.Snapshot, byteCounts map[string]int64, addCandidates func([]matchindex.Entry) error) error {
 	listExceeding := func() (nodes []string) {
 		for node, usage := range r {
 			remaining := byteCounts[node]
@@ -82,7 +82,7 @@ func (r retention) addOldestBySize(snapshot *matchindex.Snapshot, byteCounts map
 		}
 		return nodes
 	}
-	var page []*matchindex.Entry
+	var page []matchindex.Entry
 	exceeding := listExceeding()
 	for entry := range snapshot.ListOldest() {
 		if len(exceeding) == 0 {
@@ -101,7 +101,7 @@ func (r retention) addOldestBySize(snapshot *matchindex.Snapshot, byteCounts map
 }
 
 // selectOldestByAge returns the oldest matches that exceed the MaxAge of two of their nodes.
-func (r retention) selectOldestByAge(snapshot *matchindex.Snapshot, now time.Time, uptime time.Duration) (entries []*matchindex.Entry) {
+func (r retention) selectOldestByAge(snapshot *matchindex.Snapshot, now time.Time, uptime time.Duration) (entries []matchindex.Entry) {
 	maxAges := []time.Duration{math.MaxInt64, math.MaxInt64}
 	for _, usage := range r {
 		if usage.limit.MaxAge > 0 {

@@ -50,9 +50,9 @@ func (a *Auditor) surveyNodes(ctx context.Context, excluded, failedNodes map[str
 }
 
 // entrySet holds entries of one snapshot.
-type entrySet map[*matchindex.Entry]bool
+type entrySet map[matchindex.Entry]bool
 
-func (s entrySet) addEntry(entry *matchindex.Entry) bool {
+func (s entrySet) addEntry(entry matchindex.Entry) bool {
 	s[entry] = true
 	return true
 }
@@ -105,13 +105,13 @@ func (a *audit) selectMoves(nodes *survey.Survey, pending, selected entrySet) {
 	firstShard, maxCount := rand.N(cluster.ShardCount), len(selected)+maxDeferrableCount
 	isLeaving := func(node string) bool { return a.removed[node] || a.decommissioning[node] }
 	for _, shards := range [][2]int{{firstShard, cluster.ShardCount}, {0, firstShard}} {
-		nodes.ListMoving(shards[0], shards[1])(func(entry *matchindex.Entry) bool {
+		nodes.ListMoving(shards[0], shards[1])(func(entry matchindex.Entry) bool {
 			return len(selected) < maxCount && (pending[entry] || selected.addEntry(entry))
 		})
 	}
 	maxCount = len(selected) + maxDeferrableCount
 	nodes.VisitSettled(firstShard, func(set *matchindex.NodeSet) bool { return slices.ContainsFunc(set.Archives, isLeaving) },
-		func(entry *matchindex.Entry) bool { return len(selected) < maxCount && selected.addEntry(entry) })
+		func(entry matchindex.Entry) bool { return len(selected) < maxCount && selected.addEntry(entry) })
 }
 
 // countUnread adds count settled matches, each with completeCount complete copies, to the status. count may be negative.

@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -22,8 +21,8 @@ const (
 	// historyMarkerKey is written with every record, so its revision says how far the index must have advanced.
 	// It immediately precedes historyPrefix, and the same watch covers both.
 	historyMarkerKey = "history"
-	// decodeConcurrency pages are decoded at once while the index loads.
-	decodeConcurrency = 4
+	// loadConcurrency pages are read and decoded at once while the index loads.
+	loadConcurrency = 4
 )
 
 // ErrIndexLoading means that this coordinator has not read all records since it connected to etcd.
@@ -162,26 +161,32 @@ func decodeEntry(prefix string, pair *mvccpb.KeyValue) (*matchindex.Entry, error
 	return newEntry(&match), err
 }
 
-func loadIndex(ctx context.Context, client *clientv3.Client, prefix string) (*matchindex.Index, error) {
-	var decoders errgroup.Group
-	decoders.SetLimit(decodeConcurrency)
-	var pages [][]*matchindex.Entry
-	err := visitRange(ctx, client, prefix, loadPageSize, func(pairs []*mvccpb.KeyValue) {
-		entries := make([]*matchindex.Entry, len(pairs))
-		pages = append(pages, entries)
-		decoders.Go(func() (err error) {
-			for position := 0; position < len(pairs) && err == nil; position++ {
-				entries[position], err = decodeEntry(prefix, pairs[position])
+// loadIndex pages through the keys, which etcd has in memory, and reads the values of several pages at once.
+func loadIndex(ctx context.Context, client clientv3.KV, prefix string) (*matchindex.Index, error) {
+	loaders, ctx := errgroup.WithContext(ctx)
+	loaders.SetLimit(loadConcurrency)
+	builder := matchindex.NewBuilder()
+	err := visitKeys(ctx, client, prefix, loadPageSize, func(keys []*mvccpb.KeyValue) {
+		if len(keys) == 0 {
+			return
+		}
+		loaders.Go(func() error {
+			response, err := readRange(ctx, client, string(keys[0].Key), string(keys[len(keys)-1].Key)+"\x00")
+			if err != nil {
+				return err
 			}
-			return err
+			entries := make([]*matchindex.Entry, len(response.Kvs))
+			for index, pair := range response.Kvs {
+				if entries[index], err = decodeEntry(prefix, pair); err != nil {
+					return err
+				}
+			}
+			builder.Add(entries...)
+			return nil
 		})
 	})
-	if err := errors.Join(err, decoders.Wait()); err != nil {
+	if err := cmp.Or(loaders.Wait(), err); err != nil {
 		return nil, err
-	}
-	builder := matchindex.NewBuilder()
-	for _, entries := range pages {
-		builder.Add(entries...)
 	}
 	return builder.Build(), nil
 }

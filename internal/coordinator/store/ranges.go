@@ -15,7 +15,7 @@ import (
 
 const (
 	loadPageSize = 2000
-	// loadRequestTimeout covers the first request of visitRange, which counts all keys.
+	// loadRequestTimeout covers the first request of visitKeys, which counts all keys.
 	loadRequestTimeout = time.Minute
 	// maxSuffixSize exceeds the length of every match ID.
 	maxSuffixSize = 130
@@ -30,14 +30,19 @@ func parseKeyNumber(suffix []byte) *big.Int {
 	return new(big.Int).SetBytes(padded)
 }
 
-// visitRange calls visit with all pairs below prefix, in pages and in order. It adapts the width of each
+func readRange(ctx context.Context, client clientv3.KV, start, end string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, loadRequestTimeout)
+	defer cancel()
+	return client.Get(ctx, start, append(options, clientv3.WithRange(end))...)
+}
+
+// visitKeys calls visit with all keys below prefix, without values, in pages and in order. It adapts the width of each
 // requested range to the density of the keys before it, so that etcd counts few keys beyond a page.
-func visitRange(ctx context.Context, client clientv3.KV, prefix string, pageSize int64, visit func([]*mvccpb.KeyValue)) error {
+func visitKeys(ctx context.Context, client clientv3.KV, prefix string, pageSize int64, visit func([]*mvccpb.KeyValue)) error {
 	prefixEnd := clientv3.GetPrefixRangeEnd(prefix)
 	for start, end, width := prefix, prefixEnd, new(big.Int); start != prefixEnd; {
-		requestContext, cancel := context.WithTimeout(ctx, loadRequestTimeout)
-		response, err := client.Get(requestContext, start, clientv3.WithRange(end), clientv3.WithLimit(pageSize))
-		if cancel(); err != nil {
+		response, err := readRange(ctx, client, start, end, clientv3.WithLimit(pageSize), clientv3.WithKeysOnly())
+		if err != nil {
 			return err
 		}
 		if visit(response.Kvs); response.More {

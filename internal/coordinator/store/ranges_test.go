@@ -50,7 +50,7 @@ func TestRangesCountEachKeyAFewTimes(t *testing.T) {
 		}
 		slices.Sort(etcd.keys)
 		var visited []string
-		testenv.RequireNoError(t, visitRange(t.Context(), etcd, historyPrefix, testPageSize, func(pairs []*mvccpb.KeyValue) {
+		testenv.RequireNoError(t, visitKeys(t.Context(), etcd, historyPrefix, testPageSize, func(pairs []*mvccpb.KeyValue) {
 			for _, pair := range pairs {
 				visited = append(visited, string(pair.Key))
 			}

@@ -76,11 +76,11 @@ func (r *NodeResult) AddPage(
 }
 
 // compareEntry removes the copy of entry from unmatched, which has all copies of its shard.
-func (r *NodeResult) compareEntry(node string, entry *matchindex.Entry, unmatched map[cluster.MatchKey]nodeapi.CopyState) {
+func (r *NodeResult) compareEntry(node string, entry matchindex.Entry, unmatched map[cluster.MatchKey]nodeapi.CopyState) {
 	r.ComparedCount++
 	if state, isHeld := unmatched[entry.Key]; isHeld {
 		delete(unmatched, entry.Key)
-		r.addCopy(node, entry, state)
+		r.addCopy(node, &entry, state)
 	} else if entry.Nodes.IsStoring(node) {
 		r.Pending[entry.Key] = false
 	}
@@ -141,7 +141,7 @@ func (s *Survey) CountAnswers(nodes []string) (count int) {
 }
 
 // CountCompleteCopies returns the number of holders that are known to have the settled record of entry, and all its frames.
-func (s *Survey) CountCompleteCopies(entry *matchindex.Entry) (count int) {
+func (s *Survey) CountCompleteCopies(entry matchindex.Entry) (count int) {
 	for _, node := range entry.Nodes.Holders {
 		if result := s.Results[node]; result != nil {
 			if _, isPending := result.Pending[entry.Key]; !isPending {
@@ -153,12 +153,12 @@ func (s *Survey) CountCompleteCopies(entry *matchindex.Entry) (count int) {
 }
 
 // ListPendingSettled returns the settled records of which some node has a pending copy.
-func (s *Survey) ListPendingSettled() map[*matchindex.Entry]bool {
-	entries := map[*matchindex.Entry]bool{}
+func (s *Survey) ListPendingSettled() map[matchindex.Entry]bool {
+	entries := map[matchindex.Entry]bool{}
 	for _, result := range s.Results {
 		for key := range result.Pending {
 			if entry := s.FindKey(key); entry != nil && entry.Fingerprint != 0 {
-				entries[entry] = true
+				entries[*entry] = true
 			}
 		}
 	}
@@ -167,7 +167,7 @@ func (s *Survey) ListPendingSettled() map[*matchindex.Entry]bool {
 
 // VisitSettled calls visit with the settled records whose nodes isSelected accepts, until it returns false. It begins at
 // firstShard, and wraps around. It passes over the other records, unless no record is selected.
-func (s *Survey) VisitSettled(firstShard int, isSelected func(*matchindex.NodeSet) bool, visit func(*matchindex.Entry) bool) {
+func (s *Survey) VisitSettled(firstShard int, isSelected func(*matchindex.NodeSet) bool, visit func(matchindex.Entry) bool) {
 	selected, remainingCount := map[*matchindex.NodeSet]bool{}, 0
 	for nodes, count := range s.CountSettled() {
 		if isSelected(nodes) {
