@@ -33,7 +33,9 @@ The index by ID has only original IDs, and a list first showed an alias at that 
 | Looking up the prefixes of the cursor that end before `-`, `.` or its end (chosen) | No new object. A page costs one more lookup for its cursor, and one for each such prefix whose aliases sort within it |
 
 That needs the alias to extend the ID, and an alias keeps only 115 characters. Such an alias could be listed, but every request for it was `unknown_match`. A scan of the IDs with the same 115 characters
-would grow with history, so only longer IDs get an entry in `aliases/`, which costs a page one list. An upload from before that index has no entry until its next `keep`.
+would grow with history, so only longer IDs get an entry in `aliases/`, which costs a page one list.
+An upload from before that index has no entry until its next `keep`, so a lookup that misses the index falls back on that scan. Adding the entries afterwards was rejected, because a cluster
+may not write to another's directory, where most collisions are. A list by ID does not scan, and still omits such an alias if a page's boundary or the prefix separates it from its original ID.
 
 ## A replay without its former nodes
 

@@ -43,6 +43,7 @@ func TestTierOnARealServer(t *testing.T) {
 	for name, run := range map[string]func(*fixture){
 		"lists are in the order of the IDs that they show": checkOrderOfAliases,
 		"an alias that truncates its ID is found":          checkTruncatedAlias,
+		"such an alias is found without its index entry":   checkUnindexedAlias,
 		"the requests of a page do not grow with history":  checkRequestsOfAPage,
 		"IDs that etcd has lost stay taken in an outage":   checkImportOfIDs,
 		"an import of IDs reads only the recent ends":      checkRecentImport,
@@ -153,6 +154,28 @@ func checkTruncatedAlias(f *fixture) {
 	testenv.RequireNoError(f.t, f.bucket.DeleteMatch(f.t.Context(), key, match.EndedAt))
 	if ids, err := f.bucket.FindTruncatedIDs(f.t.Context(), key.FormatAlias()); len(ids) > 0 || err != nil {
 		f.t.Errorf("the index has %q after the deletion, with the error %v", ids, err)
+	}
+}
+
+// checkUnindexedAlias has the objects that 88be0893 wrote.
+func checkUnindexedAlias(f *fixture) {
+	stem := strings.Repeat("x", cluster.AliasStemLength)
+	var keys []cluster.MatchKey
+	for _, id := range []string{stem + "a", stem + "b"} {
+		keys = append(keys, f.putReleased(id))
+		f.putReleased(id)
+	}
+	names, _, err := f.bucket.Client.ListNames(f.t.Context(), f.directory+"/aliases/", "", objectstore.MaxPageSize)
+	if err != nil || len(names) != 2*len(keys) {
+		f.t.Fatalf("the index has %q, with the error %v; expected %d entries", names, err, 2*len(keys))
+	}
+	for _, name := range names {
+		testenv.RequireNoError(f.t, f.bucket.Client.DeleteObject(f.t.Context(), name))
+	}
+	for _, key := range keys {
+		if match, doubt, err := f.LookUpID(f.t.Context(), key.FormatAlias(), false); match.Key() != key || doubt != nil || err != nil {
+			f.t.Errorf("the alias leads to %q, with the doubt %v and the error %v; expected %q", match.Key(), doubt, err, key)
+		}
 	}
 }
 

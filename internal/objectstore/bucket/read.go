@@ -139,6 +139,16 @@ func (b *Bucket) FindTruncatedIDs(ctx context.Context, alias string) (ids []stri
 			ids = append(ids, entry.OriginalID)
 		}
 	}
+	// An upload from before that index has no entry in it. Only such an alias, or an unknown one, costs this scan.
+	for index := 0; index < len(directories) && len(ids) == 0 && err == nil; index++ {
+		var names []string
+		names, _, err = b.Client.ListNames(ctx, directories[index]+recordPrefix+alias[:cluster.AliasStemLength], "", math.MaxInt)
+		for _, name := range names {
+			if key := parseRecordName(directories[index], name); key.FormatAlias() == alias && key.Name() != alias[:cluster.AliasStemLength] {
+				return []string{key.Name()}, nil
+			}
+		}
+	}
 	return ids, err
 }
 
