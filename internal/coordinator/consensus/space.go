@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	etcdbackend "go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"tuvalo.example/spectator/internal/node/wait"
@@ -37,7 +38,9 @@ const (
 type spaceReclaimer struct {
 	member *Member
 	server *etcdserver.EtcdServer
-	// compactedBytes were in use after the last compaction.
+	// backend is the database that the other fields describe. A snapshot from the leader replaces it.
+	backend etcdbackend.Backend
+	// compactedBytes were in use after the last compaction, or at a start that followed it closely.
 	compactedBytes                          int64
 	compactedRevision, defragmentedRevision int64
 	remainingCommitCount                    int
@@ -67,6 +70,12 @@ func (r *spaceReclaimer) reclaimOnce(ctx context.Context) error {
 		return nil
 	}
 	backend, revision, quota := r.server.Backend(), r.server.KV().Rev(), r.member.config.QuotaBytes
+	if backend != r.backend {
+		// Every member reads its whole database for a compaction, so a start alone causes none.
+		if r.backend, r.compactedBytes, r.compactedRevision = backend, 0, r.server.KV().FirstRev(); !r.hasManyWrites(ctx, revision) {
+			r.compactedBytes = backend.SizeInUse()
+		}
+	}
 	isOvertaken := r.releasePages(ctx, revision)
 	alarms := slices.DeleteFunc(r.server.Alarms(), func(alarm *etcdserverpb.AlarmMember) bool {
 		return alarm.Alarm != etcdserverpb.AlarmType_NOSPACE
@@ -106,6 +115,11 @@ func (r *spaceReclaimer) releasePages(ctx context.Context, revision int64) (isOv
 	if r.remainingCommitCount--; r.remainingCommitCount > 0 {
 		return false
 	}
+	return r.hasManyWrites(ctx, revision)
+}
+
+// hasManyWrites compares the number of revisions from compactedRevision to revision with that of the keys.
+func (r *spaceReclaimer) hasManyWrites(ctx context.Context, revision int64) bool {
 	allKeys := &etcdserverpb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, CountOnly: true, Serializable: true}
 	response, err := r.server.Range(ctx, allKeys)
 	return err == nil && revision-r.compactedRevision > max(minOvertakingWriteCount, response.Count/8)

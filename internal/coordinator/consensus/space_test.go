@@ -13,13 +13,18 @@ import (
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
-func TestCompactionSparesTheRevisionsOfTheLatestPasses(t *testing.T) {
+// startEtcd returns a single member that no reclaimer runs on.
+func startEtcd(t *testing.T) (*embed.Etcd, *Member) {
 	config := embed.NewConfig()
 	config.Dir, config.LogLevel, config.ListenPeerUrls, config.ListenClientUrls = filepath.Join(t.TempDir(), "etcd"), "fatal", nil, nil
 	etcd := testenv.Must(embed.StartEtcd(config))(t)
-	defer etcd.Close()
+	t.Cleanup(etcd.Close)
 	<-etcd.Server.ReadyNotify()
-	member := &Member{config: MemberConfig{QuotaBytes: 1 << 30, Logger: slog.New(slog.DiscardHandler)}}
+	return etcd, &Member{config: MemberConfig{QuotaBytes: 1 << 30, Logger: slog.New(slog.DiscardHandler)}}
+}
+
+func TestCompactionSparesTheRevisionsOfTheLatestPasses(t *testing.T) {
+	etcd, member := startEtcd(t)
 	reclaimer, key := spaceReclaimer{member: member, server: etcd.Server}, []byte("key")
 	var revisions []int64
 	for range 3 * retainedPassCount {
@@ -34,5 +39,29 @@ func TestCompactionSparesTheRevisionsOfTheLatestPasses(t *testing.T) {
 	_, err := etcd.Server.Range(t.Context(), &etcdserverpb.RangeRequest{Key: key, Revision: revisions[0]})
 	if !errors.Is(err, mvcc.ErrCompacted) {
 		t.Errorf("reading the first revision gives the error %v, expected %v", err, mvcc.ErrCompacted)
+	}
+}
+
+// A compaction makes every member read its whole database.
+func TestStartCompactsOnlyADatabaseWithManyOldRevisions(t *testing.T) {
+	etcd, member := startEtcd(t)
+	var writes []*etcdserverpb.RequestOp
+	for index := range byte(64) {
+		put := &etcdserverpb.PutRequest{Key: []byte{1 + index}, Value: make([]byte, minReclaimBytes/128)}
+		writes = append(writes, &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestPut{RequestPut: put}})
+	}
+	for _, step := range []struct {
+		writeCount  int
+		isCompacted bool
+	}{{4, false}, {len(writes) / 8, true}} {
+		for range step.writeCount {
+			testenv.Must(etcd.Server.Txn(t.Context(), &etcdserverpb.TxnRequest{Success: writes}))(t)
+		}
+		etcd.Server.Backend().ForceCommit()
+		reclaimer := spaceReclaimer{member: member, server: etcd.Server}
+		testenv.RequireNoError(t, reclaimer.reclaimOnce(t.Context()))
+		if isCompacted := etcd.Server.KV().FirstRev() > 0; isCompacted != step.isCompacted {
+			t.Fatalf("a start at revision %d has compacted %d keys: %t", etcd.Server.KV().Rev(), len(writes), isCompacted)
+		}
 	}
 }
