@@ -184,6 +184,7 @@ func newServer(runtime *node.Runtime, config Config) (*server, error) {
 	s.catalog = catalog.New(catalog.Config{
 		Nodes: catalog.RemoteNodes{Client: s.archiveClient, Sender: s.driver.Sender},
 		Store: s.store, ListArchives: s.listArchiveReports, DeletedRecordLimit: cluster.DeletedRecordLimit, Logger: s.logger,
+		GetRank: s.getCoordinatorRank,
 	})
 	if err := s.openObjectTier(); err != nil {
 		return nil, err

@@ -39,6 +39,8 @@ type Config struct {
 	Nodes NodeClient
 	// ListArchives returns the archive nodes that were not removed, live or not.
 	ListArchives func() []membership.Report
+	// GetRank counts the working coordinators that precede this one.
+	GetRank func() int
 	// DeletedRecordLimit is the number of deleted matches whose records stay.
 	DeletedRecordLimit int
 	// Objects alone is optional. It is nil without an object store.

@@ -55,7 +55,10 @@ func (f *fixture) startEtcd(quotaBytes int64) {
 	matchStore, _ := storetest.Start(f.t, quotaBytes, func(config *store.Config) {
 		config.OnWrite = func(match store.Match, previousSchedule cluster.MatchKey) { f.CopyRecord(match, previousSchedule) }
 	})
-	f.Catalog = New(Config{Store: matchStore, Nodes: f, ListArchives: f.listReports, DeletedRecordLimit: 1, Logger: slog.New(slog.DiscardHandler)})
+	f.Catalog = New(Config{
+		Store: matchStore, Nodes: f, ListArchives: f.listReports, GetRank: func() int { return 0 },
+		DeletedRecordLimit: 1, Logger: slog.New(slog.DiscardHandler),
+	})
 }
 
 // flushCopies sends the queued records to the nodes that are up.

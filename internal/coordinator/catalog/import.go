@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/coordinator/store"
@@ -57,38 +55,41 @@ func (b *importBatch) importKeys(ctx context.Context, keys []cluster.MatchKey) (
 	return err
 }
 
-func importPages(ctx context.Context, keys []cluster.MatchKey, importPage func(context.Context, []cluster.MatchKey) error) error {
+// pageImporter returns the names whose keys must be imported again, or store.ErrConflict if all must.
+type pageImporter func(context.Context, []cluster.MatchKey) (conflicts map[string]bool, err error)
+
+func importPages(ctx context.Context, keys []cluster.MatchKey, importPage pageImporter) error {
 	for page := range slices.Chunk(keys, nodeapi.MaxBatchSize) {
-		err := store.ErrConflict
-		for errors.Is(err, store.ErrConflict) {
-			err = importPage(ctx, page)
-		}
-		if err != nil {
-			return err
+		for len(page) > 0 {
+			if conflicts, err := importPage(ctx, page); err == nil {
+				page = slices.DeleteFunc(slices.Clone(page), func(key cluster.MatchKey) bool { return !conflicts[key.Name()] })
+			} else if !errors.Is(err, store.ErrConflict) {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
 // importPage reads the records before the replicas, so a replica that is ahead of its record
-// because of a concurrent change causes store.ErrConflict and no write.
-func (b *importBatch) importPage(ctx context.Context, keys []cluster.MatchKey) error {
+// because of a concurrent change causes a conflict and no write.
+func (b *importBatch) importPage(ctx context.Context, keys []cluster.MatchKey) (conflicts map[string]bool, err error) {
 	matches, err := b.Store.FindMatches(ctx, keys...)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	changesByName, staleKeysByNode, holders := map[string][]store.Match{}, staleKeys{}, map[string]bool{}
 	for index, replicas := range b.listReplicas(ctx, keys) {
 		key, match := keys[index], matches[index]
 		replicas = b.removeOtherGrants(key, &match, replicas)
 		if isReleased, err := b.importRelease(ctx, key, match, replicas, staleKeysByNode); err != nil {
-			return err
+			return nil, err
 		} else if isReleased {
 			continue
 		}
 		isChanged, err := b.resolveRecord(key, &match, replicas)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if match.State == protocol.MatchDeleted {
 			// Without a record, the next backup would take a schedule that was played and deleted for a lost one.
@@ -105,7 +106,7 @@ func (b *importBatch) importPage(ctx context.Context, keys []cluster.MatchKey) e
 	}
 	b.deleteStaleCopies(ctx, staleKeysByNode)
 	if err := b.RegisterNodes(ctx, slices.Collect(maps.Keys(holders)), nil); err != nil {
-		return err
+		return nil, err
 	}
 	return b.writeChanges(ctx, changesByName)
 }
@@ -209,27 +210,4 @@ func (b *importBatch) listReplicas(ctx context.Context, keys []cluster.MatchKey)
 		}
 	}
 	return replicas
-}
-
-// writeChanges writes the matches of one name in order.
-func (b *importBatch) writeChanges(ctx context.Context, changesByName map[string][]store.Match) error {
-	var group errgroup.Group
-	group.SetLimit(writeConcurrency)
-	for _, matches := range changesByName {
-		group.Go(func() (err error) {
-			for _, match := range matches {
-				if match.Revision == 0 {
-					err = b.Store.InsertMatch(ctx, match)
-				} else {
-					err = b.Store.CorrectMatch(ctx, match)
-				}
-				if err != nil {
-					return err
-				}
-				b.writtenCount.Add(1)
-			}
-			return nil
-		})
-	}
-	return group.Wait()
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/cluster"
@@ -13,7 +14,10 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-var errNodesChanged = errors.New("the live archive nodes have changed")
+var (
+	errNodesChanged     = errors.New("the live archive nodes have changed")
+	errRebuiltElsewhere = errors.New("another coordinator has imported records since the survey")
+)
 
 // reconciliation finds the matches on which etcd and the archive nodes disagree. It reads only the copies that a survey leaves in doubt.
 type reconciliation struct {
@@ -30,6 +34,14 @@ type reconciliation struct {
 func (c *Catalog) runReconciliation(ctx context.Context) (readCount int, err error) {
 	c.passMutex.Lock()
 	defer c.passMutex.Unlock()
+	for err = errRebuiltElsewhere; errors.Is(err, errRebuiltElsewhere); {
+		readCount, err = c.reconcileOnce(ctx)
+	}
+	return readCount, err
+}
+
+func (c *Catalog) reconcileOnce(ctx context.Context) (readCount int, err error) {
+	startedAt := time.Now()
 	hasPendingNodes, live := len(c.ListPendingNodes()) > 0, c.listComparisons() // before the index, which may be of a later load
 	snapshot, err := c.Store.ReadIndex(ctx)
 	if err != nil {
@@ -45,6 +57,10 @@ func (c *Catalog) runReconciliation(ctx context.Context) (readCount int, err err
 		}
 		return r.Results[target.node] == nil
 	})
+	if len(r.differences) >= minRebuildSize && c.GetRank() > 0 &&
+		c.waitForRebuild(ctx, snapshot, max(minProgressInterval, time.Since(startedAt))) {
+		return 0, errRebuiltElsewhere
+	}
 	nodes := slices.Clone(batch.nodes)
 	if err = errors.Join(r.checkUnsettled(ctx), r.checkSettled(ctx, live)); err == nil {
 		err = batch.importKeys(ctx, slices.Collect(maps.Keys(r.differences)))

@@ -96,14 +96,14 @@ func (b *importBatch) findBroadcasts(ctx context.Context, keys []cluster.MatchKe
 }
 
 // importSchedules is importPage for schedule keys. It follows the import of their broadcasts.
-func (b *importBatch) importSchedules(ctx context.Context, keys []cluster.MatchKey) error {
+func (b *importBatch) importSchedules(ctx context.Context, keys []cluster.MatchKey) (conflicts map[string]bool, err error) {
 	ids := make([]string, len(keys))
 	for index, key := range keys {
 		ids[index] = key.Name()
 	}
 	owners, err := b.Store.GetMatches(ctx, ids...)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	changesByName, stale := map[string][]store.Match{}, staleKeys{}
 	for index, replicas := range b.listReplicas(ctx, keys) {
@@ -115,7 +115,7 @@ func (b *importBatch) importSchedules(ctx context.Context, keys []cluster.MatchK
 		isMissing := match.State == ""
 		if isInBackup && isMissing {
 			if err := b.checkNodesAnswered(key); err != nil {
-				return err
+				return nil, err
 			}
 		}
 		if b.resolveSchedule(key, &match, replicas) {

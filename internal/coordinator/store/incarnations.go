@@ -1,14 +1,12 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/protocol"
 )
 
 // maxTransactionSize is etcd's default --max-txn-ops.
@@ -68,34 +66,4 @@ func (s *Store) GetMatches(ctx context.Context, ids ...string) (matches []Match,
 		}
 	}
 	return matches, nil
-}
-
-// InsertMatch stores match under its original ID, or under its alias if it has one or that ID
-// is taken. It replaces its own schedule from a backup, or a cancelled one. It returns ErrConflict if its key has a record,
-// or if it is scheduled and its ID is taken.
-func (s *Store) InsertMatch(ctx context.Context, match Match) error {
-	key := match.Key()
-	ids := []string{key.Name(), key.FormatAlias()}
-	stored, err := s.GetMatches(ctx, ids...)
-	if err != nil {
-		return err
-	}
-	target, other := 0, 1
-	isOwnSchedule := stored[0].BackupKey.SharesStream(key) // earlier releases restored it under a new key
-	if stored[0].Epoch == 0 && match.Epoch > 0 && (isOwnSchedule || stored[0].State == protocol.MatchDeleted && !match.IsRenamed()) {
-		match.Revision, match.storedSchedule = stored[0].Revision, stored[0].storedSchedule
-		if isOwnSchedule {
-			match.Title, match.StartsAt, match.IsStartsAtUnknown = cmp.Or(match.Title, stored[0].Title), stored[0].StartsAt, false
-		}
-	} else if match.IsRenamed() || stored[0].Revision != 0 {
-		target, other = 1, 0
-	}
-	if stored[0].Key() == key || stored[1].Key() == key || target == 1 && match.State == protocol.MatchScheduled {
-		return ErrConflict
-	} else if stored[target].Revision != match.Revision {
-		return protocol.Errorf(protocol.CodeBadRequest, "cannot import match %s, because another match has the ID %q", key, ids[target])
-	}
-	match.Match, match.Incarnation, match.isImported = ids[target], key, true
-	_, err = s.putMatch(ctx, match, nil, hasRevision(s.config.Prefix+historyPrefix+ids[other], stored[other].Revision))
-	return err
 }

@@ -316,41 +316,6 @@ func (s *Store) CorrectMatch(ctx context.Context, match Match) error {
 	return err
 }
 
-func (s *Store) putMatch(ctx context.Context, match Match, operations []clientv3.Op, conditions ...clientv3.Cmp) (Match, error) {
-	if match.prepareWrite(); match.State == protocol.MatchScheduled && match.Revision == 0 {
-		operations = append(operations, clientv3.OpPut(s.config.Prefix+scheduleCounterKey, ""))
-	}
-	if err := s.markEnd(ctx, &match); err != nil {
-		return Match{}, err
-	}
-	match.isImported = false
-	value, err := encodeRecord(&match)
-	if err != nil {
-		return Match{}, err
-	}
-	historyKey, liveKey := s.config.Prefix+historyPrefix+match.Match, s.config.Prefix+livePrefix+match.Match
-	updateLive := clientv3.OpDelete(liveKey)
-	if match.isCached() {
-		updateLive = clientv3.OpPut(liveKey, string(value))
-	}
-	operations = append(operations, clientv3.OpPut(historyKey, prependEntry(&match, value)), updateLive, clientv3.OpPut(s.config.Prefix+historyMarkerKey, ""))
-	if match.Guard.Key != "" {
-		conditions, match.Guard = append(conditions, hasRevision(match.Guard.Key, match.Guard.Revision)), RefusalGuard{}
-	}
-	match.Revision, err = s.commitTransaction(ctx, append(conditions, hasRevision(historyKey, match.Revision)), operations...)
-	if err != nil {
-		return Match{}, err
-	}
-	previousSchedule := match.storedSchedule
-	match.storedSchedule = ""
-	match.completeDecoding()
-	s.applyOwnWrite(match)
-	if s.config.OnWrite != nil {
-		s.config.OnWrite(match, previousSchedule)
-	}
-	return match, nil
-}
-
 // DeleteMatch removes the record of match, also from a full database, or returns
 // ErrConflict if match.Revision is not current.
 func (s *Store) DeleteMatch(ctx context.Context, match Match) (err error) {

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -47,16 +48,19 @@ func (s *Store) readUptime(ctx context.Context) (uptime time.Duration, revision 
 	return uptime, pair.ModRevision, err
 }
 
-// markEnd renews match.EndMark if match.EndedAt has changed.
-func (s *Store) markEnd(ctx context.Context, match *Match) error {
-	if match.State != protocol.MatchEnded {
-		match.EndMark = EndMark{}
-	} else if !match.EndMark.EndedAt.Equal(match.EndedAt) {
-		uptime, err := s.ReadUptime(ctx)
-		if err != nil {
-			return err
+// markEnds renews the EndMark of each match whose EndedAt has changed.
+func (s *Store) markEnds(ctx context.Context, matches []*Match) error {
+	readUptime := sync.OnceValues(func() (time.Duration, error) { return s.ReadUptime(ctx) })
+	for _, match := range matches {
+		if match.State != protocol.MatchEnded {
+			match.EndMark = EndMark{}
+		} else if !match.EndMark.EndedAt.Equal(match.EndedAt) {
+			uptime, err := readUptime()
+			if err != nil {
+				return err
+			}
+			match.EndMark = EndMark{EndedAt: match.EndedAt, Uptime: uptime + maxUptimeStep, IsImported: match.isImported}
 		}
-		match.EndMark = EndMark{EndedAt: match.EndedAt, Uptime: uptime + maxUptimeStep, IsImported: match.isImported}
 	}
 	return nil
 }
