@@ -42,7 +42,6 @@ type session struct {
 	ready        rawsocket.Readiness
 	sentState    protocol.SourceState
 	sentEndCount uint32
-	sentBusy     bool
 	// caughtUp is true if the last run left no frame to send.
 	caughtUp bool
 	// followsPlan is true if the last run left a viewer at the live edge of a busy node. See writeplan.go.

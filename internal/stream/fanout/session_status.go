@@ -32,14 +32,13 @@ func (s *session) pollStatus(now time.Duration, snapshot *ring.Snapshot) {
 		return
 	}
 	s.nextStatusTime = now + statusInterval
+	s.subscriber.SetDriverBusy(s.kind == Viewers && s.engine.status.Load().IsBusy)
 	status := s.subscriber.PollStatus(now, snapshot)
 	if status.Stalled {
 		s.closeSocket(closedStalled)
 		return
 	}
-	status.Delivery.Busy = s.kind == Viewers && s.engine.status.Load().IsBusy
-	if status.DeliveryChanged || status.Delivery.Busy != s.sentBusy {
-		s.sentBusy = status.Delivery.Busy
+	if status.DeliveryChanged {
 		s.writeMessage(new(status.Delivery))
 	}
 	s.setAckFiltered(s.socket.UpdateAckFilter(now))

@@ -37,6 +37,7 @@ type phoneLink struct {
 	name         string
 	drawLink     func(generator) link.Profile
 	reducedDelay time.Duration
+	isDriverBusy bool
 }
 
 // phoneLinks are those of main_job.yaml, slow_phones.yaml and the playback benchmark.
@@ -45,7 +46,8 @@ var phoneLinks = []phoneLink{
 		return link.NewConstant(g.drawRate(50_000, 150_000), g.drawMillis(10, 50), 50*millisecond)
 	}},
 	{name: "outages", drawLink: generator.drawOutageLink},
-	{name: "outages_late_driver", drawLink: generator.drawOutageLink, reducedDelay: 80 * millisecond},
+	{name: "outages_busy_driver", drawLink: generator.drawOutageLink, isDriverBusy: true},
+	{name: "outages_late_driver", drawLink: generator.drawOutageLink, reducedDelay: 80 * millisecond, isDriverBusy: true},
 	{name: "rate_2000", drawLink: drawSteadyLink(1850, 2100)},
 	{name: "rate_1300", drawLink: drawSteadyLink(1250, 1450)},
 	{name: "rate_800", drawLink: drawSteadyLink(700, 900)},
@@ -68,7 +70,7 @@ func simulatePhoneLink(t testing.TB, phone phoneLink, streamCount uint64) (group
 			stream, g := recordStream(streamOptions{seed: seed, duration: 40 * time.Second}), generator{rand.New(rand.NewPCG(seed, 8))}
 			for range viewerCount {
 				viewer := g.drawStandbyViewer(phone.drawLink(g), tcplink.Config{})
-				viewer.obeysDeadlines, viewer.reducedDelay = true, phone.reducedDelay
+				viewer.obeysDeadlines, viewer.reducedDelay, viewer.isDriverBusy = true, phone.reducedDelay, phone.isDriverBusy
 				result, measured := simulateViewer(stream, viewer), stream.listMeasuredFrames(10*time.Second)
 				if result.err != nil {
 					return fmt.Errorf("seed %d: %w", seed, result.err)
@@ -91,7 +93,7 @@ func simulatePhoneLink(t testing.TB, phone phoneLink, streamCount uint64) (group
 func BenchmarkPhones(b *testing.B) {
 	columns := []string{
 		"first_frame_p50_ms", "first_frame_p99_ms", "base_efficiency", "frame_efficiency", "gap_ratio", "freeze_p50_ms",
-		"frame_age_p50_ms", "stale_arrival_ratio", "late", "reconnect_count", "audio_missed_ratio",
+		"frame_age_p50_ms", "stale_arrival_ratio", "late", "reconnect_count", "audio_missed_ratio", "acks/s", "writes/s",
 	}
 	fmt.Printf("\n| link | %s |\n", strings.Join(columns, " | "))
 	for _, phone := range phoneLinks {
@@ -107,7 +109,6 @@ func BenchmarkPhones(b *testing.B) {
 
 // simulatePhones returns the metrics of 60 viewers on one of phoneLinks.
 func simulatePhones(t *testing.T, name string) map[string]float64 {
-	t.Parallel()
 	index := slices.IndexFunc(phoneLinks, func(candidate phoneLink) bool { return candidate.name == name })
 	group := simulatePhoneLink(t, phoneLinks[index], 6)
 	if group.lateCount > 0 {
@@ -117,20 +118,36 @@ func simulatePhones(t *testing.T, name string) map[string]float64 {
 }
 
 func TestSlowJoinersKeepACachedKeyframeThatFits(t *testing.T) {
+	t.Parallel()
 	if actual := simulatePhones(t, "rate_1300")["first_frame_p50_ms"]; actual > 1300 {
 		t.Errorf("the median first frame took %v ms; expected at most 1300", actual)
 	}
 }
 
 func TestNarrowLinksKeepTheirKeyframes(t *testing.T) {
+	t.Parallel()
 	if actual := simulatePhones(t, "rate_500")["base_efficiency"]; actual < 0.75 {
 		t.Errorf("the base efficiency is %.2f; expected at least 0.75", actual)
 	}
 }
 
 func TestPhonesOfALateDriverKeepTheirFrames(t *testing.T) {
+	t.Parallel()
 	if actual := simulatePhones(t, "outages_late_driver")["frame_efficiency"]; actual < 0.785 {
 		t.Errorf("the frame efficiency is %.3f; expected at least 0.785", actual)
+	}
+}
+
+func TestPhonesOfABusyDriverKeepTheirFramesWithFewerAcks(t *testing.T) {
+	t.Parallel()
+	idle, busy := simulatePhones(t, "outages"), simulatePhones(t, "outages_busy_driver")
+	for name, maxRatio := range map[string]float64{"acks/s": 0.75, "writes/s": 0.85} {
+		if busy[name] > maxRatio*idle[name] {
+			t.Errorf("%s is %.1f with a busy driver; expected at most %v of %.1f", name, busy[name], maxRatio, idle[name])
+		}
+	}
+	if actual, expected := busy["frame_efficiency"], idle["frame_efficiency"]-0.005; actual < expected {
+		t.Errorf("the frame efficiency is %.3f with a busy driver; expected at least %.3f", actual, expected)
 	}
 }
 

@@ -85,6 +85,8 @@ type Subscriber struct {
 	awaitsPing bool
 	// hasNewerKeyframe is true if the ring holds a keyframe after the latest frame considered.
 	hasNewerKeyframe bool
+	// isDriverBusy is set by SetDriverBusy, and hasSparseAcks by PollStatus.
+	isDriverBusy, hasSparseAcks bool
 	// slowTime grows while the link is slow, and shrinks while it is not.
 	slowTime time.Duration
 	// lag is that of the latest frame considered.

@@ -110,7 +110,7 @@ func (s *Subscriber) shouldShedT1(now time.Duration, snapshot *ring.Snapshot, fr
 		cost *= 2 // T1 frames go first, because they halve the gaps evenly
 	}
 	// A late driver adds up to twice its mean delay. Shedding cannot shorten that, and would leave the link idle.
-	lag := s.getLag(now, frame) - 2*s.link.ReadDelay
+	lag := s.getLag(now, frame) - 2*s.getDriverDelay()
 	return s.chunkIndex == 0 && lag > max(s.tuning.T1Budget-cost, estimator.MinQueueDelay) || !s.arrivesInTime(now, frame)
 }
 

@@ -40,6 +40,8 @@ type conditions struct {
 	driverTick, ackReadTick time.Duration
 	// reducedDelay is how long a driver without spare CPU lets a viewer that loses frames wait for each run.
 	reducedDelay time.Duration
+	// isDriverBusy is the argument of SetDriverBusy.
+	isDriverBusy bool
 	// jitter is the upper bound of a uniform extra delay of each record, and
 	// uplinkJitter that of each acknowledgement.
 	jitter, uplinkJitter time.Duration
@@ -169,6 +171,7 @@ func (s *simulation) runConnection(now, end time.Duration) time.Duration {
 	options.Cursor, options.Drops, options.Audio = s.cursor, &s.drops, s.stream.audioKbps > 0
 	options.HandshakeRoundTrip = cmp.Or(options.HandshakeRoundTrip, s.drawHandshakeRoundTrip(now))
 	s.subscriber.Init(now, options)
+	s.subscriber.SetDriverBusy(s.isDriverBusy)
 	s.subscriber.SetPreviousRate(s.getResumeKbps())
 	s.client.level, s.client.heardTime = protocol.LevelFull, Never
 	s.recordMessage(now + s.link.RTT/2)

@@ -14,6 +14,10 @@ const (
 	// is short because the first keyframe waits for a rate sample.
 	InitialAckInterval = 20 * time.Millisecond
 	reducedAckInterval = 50 * time.Millisecond
+	// A busy driver saves a third of a weak viewer's reads and a quarter of its writes with sparseAckInterval. Below
+	// minSparseRateRatio it would save few, because chunks take longer, and cost frames.
+	sparseAckInterval  = 100 * time.Millisecond
+	minSparseRateRatio = 0.55
 	fullAckInterval    = 250 * time.Millisecond
 	// A link within maxNearRoundTrip that has shown ampleRateRatio catches up at once after a wrong estimate.
 	ampleAckInterval = 400 * time.Millisecond
@@ -64,6 +68,10 @@ type Status struct {
 	Stalled bool
 }
 
+// SetDriverBusy says whether the driver lacks spare CPU time. The next PollStatus reports it in Delivery.Busy,
+// and may then ask for fewer acknowledgements.
+func (s *Subscriber) SetDriverBusy(isBusy bool) { s.isDriverBusy = isBusy }
+
 // PollStatus returns the current verdicts. Call it every 100 to 250 ms for each
 // subscriber that is not paused, after reading its acknowledgements.
 func (s *Subscriber) PollStatus(now time.Duration, snapshot *ring.Snapshot) Status {
@@ -72,10 +80,12 @@ func (s *Subscriber) PollStatus(now time.Duration, snapshot *ring.Snapshot) Stat
 		s.meanRate = byteRate + meanRateRetention*(cmp.Or(s.meanRate, byteRate)-byteRate)
 	}
 	videoRate := max(link.Rate-s.audio.byteRate, estimator.MinByteRate)
+	s.hasSparseAcks = s.isDriverBusy && s.toleratesSparseAcks()
 	s.delivery = protocol.Delivery{
 		Level:             s.history.updateLevel(now, previous.Level, link.RoundTrip+s.tuning.MaxSlack, videoRate),
 		AckIntervalMillis: int(s.selectAckInterval(s.hasPassedVideo(snapshot)).Milliseconds()),
 		LinkKbps:          s.selectReportedRate(),
+		Busy:              s.isDriverBusy,
 	}
 	overdue, rateKbps := link.GetSilence(now)-s.getAckInterval(), int(s.meanRate/ring.BytesPerKilobit)
 	isShedding := s.isSlow() && now-s.history.shedTime < strugglingMemory && now-link.LastArrival < maxStallTime &&
@@ -93,8 +103,25 @@ func (s *Subscriber) getAckInterval() time.Duration {
 	return time.Duration(s.delivery.AckIntervalMillis) * time.Millisecond
 }
 
+// toleratesSparseAcks excludes a viewer who has lost no frame, and may therefore be owed all. A driver that
+// reads them late already handles several at once, and its frames would become too old.
+func (s *Subscriber) toleratesSparseAcks() bool {
+	return s.state == stateReduced && s.history.shedTime != estimator.DistantPast && !s.transport.isLossy() &&
+		s.meanRate > minSparseRateRatio*s.streamRate && s.link.ReadDelay < reducedAckInterval
+}
+
+// getDriverDelay returns the mean time by which the driver's load delays a reduced link's writes.
+func (s *Subscriber) getDriverDelay() time.Duration {
+	if s.hasSparseAcks {
+		return s.link.ReadDelay + (sparseAckInterval-reducedAckInterval)/2
+	}
+	return s.link.ReadDelay
+}
+
 func (s *Subscriber) selectAckInterval(isCaughtUp bool) time.Duration {
 	switch {
+	case s.hasSparseAcks:
+		return max(sparseAckInterval, s.writeInterval)
 	case s.state == stateReduced || s.transport.hasShortQueue:
 		return max(reducedAckInterval, s.writeInterval)
 	case s.state == stateFull && isCaughtUp && s.slowTime == 0:

@@ -114,7 +114,7 @@ func (s *Subscriber) getWindow(isProbe bool) float64 {
 		queueTime = min(s.tuning.ProbingQueueTime+link.Jitter+2*link.RoundTrip+s.writeInterval, s.tuning.FullQueueTime)
 	}
 	if s.state == stateReduced {
-		queueTime += link.ReadDelay // a late driver must not leave the link idle
+		queueTime += s.getDriverDelay() // a late driver must not leave the link idle
 	}
 	return max(gain*link.Rate*(link.RoundTrip+queueTime).Seconds(), s.getMinWindow())
 }
