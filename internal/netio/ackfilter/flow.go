@@ -24,8 +24,6 @@ import (
 const (
 	// A tick is 2^tickShift nanoseconds of CLOCK_MONOTONIC, or about a millisecond.
 	tickShift = 20
-	// maxHold bounds how much the filter adds to TCP's samples of the round trip.
-	maxHold = 60 * time.Millisecond
 	// maxSegmentSize covers the last segment of a write, whose acknowledgement the receiver may delay.
 	maxSegmentSize = 1460
 	// maxOutstandingBytes bounds the stride, and how far a plausible acknowledgement is from the end of the writes.
@@ -124,6 +122,7 @@ type Limits struct {
 	// StrideBytes must be below the send window.
 	StrideBytes int
 	// MaxHold must not exceed the smoothed round trip, because TCP probes for a loss after two.
+	// The filter adds up to that much to TCP's samples of the round trip.
 	MaxHold time.Duration
 	// MinRoundTrip is part of every retransmission timeout, so a silence of that much more is still none.
 	MinRoundTrip time.Duration
@@ -131,7 +130,7 @@ type Limits struct {
 
 // Arm starts the filtering, or changes its limits. SetWriteEnd must have been called for the latest write.
 func (f *Flow) Arm(limits Limits) {
-	holdTicks := uint32(min(limits.MaxHold, maxHold) >> tickShift)
+	holdTicks := uint32(min(limits.MaxHold>>tickShift, math.MaxUint8))
 	roundTripTicks := uint32(min(limits.MinRoundTrip>>tickShift, math.MaxUint8))
 	strideUnits := uint32(min(limits.StrideBytes, maxOutstandingBytes) >> strideUnitShift)
 	f.limits.Store(strideUnits<<strideShift | roundTripTicks<<roundTripShift | holdTicks)

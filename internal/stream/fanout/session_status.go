@@ -41,7 +41,7 @@ func (s *session) pollStatus(now time.Duration, snapshot *ring.Snapshot) {
 	if status.DeliveryChanged {
 		s.writeMessage(new(status.Delivery))
 	}
-	s.setAckFiltered(s.socket.UpdateAckFilter(now))
+	s.setAckFiltered(s.socket.UpdateAckFilter(now, s.getMaxAckHold()))
 	s.writePeerAnnouncement(now)
 	s.class = s.classifyDelivery(now, status.Delivery.Level)
 	s.publishDrops()
@@ -64,6 +64,14 @@ func (s *session) classifyDelivery(now time.Duration, level protocol.DeliveryLev
 		return classJoining
 	}
 	return classLive
+}
+
+// getMaxAckHold returns for how long the filter may drop the session's TCP acknowledgements.
+func (s *session) getMaxAckHold() time.Duration {
+	if s.class == classReduced {
+		return 130 * time.Millisecond // longer than the interval of its Ack messages, which carry one each
+	}
+	return 60 * time.Millisecond // a longer round trip would appear to the scheduler as a queue
 }
 
 func (s *session) setAckFiltered(isFiltered bool) {

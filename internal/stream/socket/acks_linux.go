@@ -60,8 +60,9 @@ func (s *Socket) announceWrite(pendingBytes int) {
 }
 
 // UpdateAckFilter thins the acknowledgements of a connection that is not recovering from a loss, and has no pacing limit
-// for a short queue. It must be called a few times per second. It reports whether they are thinned.
-func (s *Socket) UpdateAckFilter(now time.Duration) (isArmed bool) {
+// for a short queue. It must be called a few times per second. maxHold bounds what the filter adds to
+// TransportState.RoundTrip. It reports whether they are thinned.
+func (s *Socket) UpdateAckFilter(now, maxHold time.Duration) (isArmed bool) {
 	flow, interval := s.acks.flow, time.Duration(0) // a disarmed flow costs far more than the system call
 	if flow == nil || s.congestion.maxPacingRate > 0 {
 		return false
@@ -82,7 +83,9 @@ func (s *Socket) UpdateAckFilter(now time.Duration) (isArmed bool) {
 		flow.Disarm()
 		return false
 	}
-	flow.Arm(ackfilter.Limits{StrideBytes: s.tcp.sendWindowBytes / 2, MaxHold: s.tcp.RoundTrip, MinRoundTrip: s.tcp.MinRoundTrip})
+	flow.Arm(ackfilter.Limits{
+		StrideBytes: s.tcp.sendWindowBytes / 2, MaxHold: min(s.tcp.RoundTrip, maxHold), MinRoundTrip: s.tcp.MinRoundTrip,
+	})
 	return true
 }
 

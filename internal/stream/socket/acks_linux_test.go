@@ -90,7 +90,7 @@ func TestFilteredConnectionDeliversEverythingWithFewerAcks(t *testing.T) {
 						testenv.RequireEqual(t, "the last acknowledgement", lastAck,
 							s.acks.firstSequence+uint32(len("helloaccept"))+uint32(s.WrittenBytes))
 						s.acks.updateTime = -time.Hour
-						s.UpdateAckFilter(clock.Now())
+						s.UpdateAckFilter(clock.Now(), time.Second)
 						testenv.RequireEqual(t, "the bytes that TCP_INFO counts", s.tcp.countedBytes, s.countOutputBytes())
 						s.acks.flow.Arm(ackfilter.Limits{StrideBytes: s.tcp.sendWindowBytes / 2, MaxHold: time.Second}) // loopback has no round trip
 						server := testenv.Must(unix.GetsockoptTCPInfo(s.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO))(t)
@@ -114,10 +114,10 @@ func TestFilterIsArmedOnlyWithSACKAndWithoutAPacingLimit(t *testing.T) {
 				waitForAcks(t, s)
 				s.acks.hasSequence = false // as after a request that overtook the acknowledgements
 				now := clock.Now() + time.Hour
-				testenv.RequireEqual(t, "UpdateAckFilter", s.UpdateAckFilter(now), sack == "1")
+				testenv.RequireEqual(t, "UpdateAckFilter", s.UpdateAckFilter(now, time.Second), sack == "1")
 				testenv.RequireEqual(t, "IsArmed", s.acks.flow.IsArmed(), sack == "1")
 				s.limitPacingRate(100_000, 0)
-				testenv.RequireEqual(t, "UpdateAckFilter with a pacing limit", s.UpdateAckFilter(now+time.Hour), false)
+				testenv.RequireEqual(t, "UpdateAckFilter with a pacing limit", s.UpdateAckFilter(now+time.Hour, time.Second), false)
 				testenv.RequireEqual(t, "IsArmed with a pacing limit", s.acks.flow.IsArmed(), false)
 			})
 		})

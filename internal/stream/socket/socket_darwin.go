@@ -39,7 +39,7 @@ func (*Socket) announceWrite(int)         {}
 func (*Socket) StopAckFilter() {}
 
 // UpdateAckFilter returns false.
-func (*Socket) UpdateAckFilter(time.Duration) bool { return false }
+func (*Socket) UpdateAckFilter(_, _ time.Duration) bool { return false }
 
 func (*Socket) selectInitialAlgorithm(time.Duration) {}
 
