@@ -45,6 +45,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [A planned write schedule, and what limits a relay core](write-schedule.md)
 - [Sealing TLS records with VAES](record-sealer.md)
 - [Dropping superseded TCP acknowledgements](acknowledgement-filter.md)
+- [What the kernel spends on a viewer](kernel-time.md)
 - [More viewers per relay core](relay-levers.md)
 - [Which frames are the oldest on a full relay](oldest-frames.md)
 - [Why the fast viewers' p99 failed on relays with idle time](frame-age-tail.md)

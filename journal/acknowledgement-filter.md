@@ -33,6 +33,9 @@ The last row, and the third to fifth, come from reasoning about the kernel's tim
 **A wrong guess:** the first program loaded as root, but not with only `CAP_BPF` and `CAP_NET_ADMIN`. Without `CAP_PERFMON` the verifier
 does not count a helper's output as initialized. The test now attaches with exactly the shipped capabilities.
 
+The program later came to [read packets in place](kernel-time.md), which needs no helper. It had also taken any silence of 190 ms for a timeout, and so was often
+disarmed on phones. Linux's timeout is the smoothed round trip plus at least 200 ms, so the least round trip now counts too. A weak viewer's hold is up to 130 ms.
+
 bbr shrinks its window to four segments when it measures the least round trip, which would stall an armed flow. The relay [restarts bbr](driving-tcp.md) before that happens.
 
 ## Limits

@@ -24,7 +24,7 @@ The relay had the acknowledgement filter at XDP, and no VAES. The mean viewer is
 | No `SIOCOUTQ` beside `TCP_INFO` | 1,529 / 1,556 / 1,442 | 0.73 | No gain |
 | All of them | 1,068 / 1,085 / 1,128 | 0.69 | With bursts of 25 ms, 1,093 to 1,135. With 60 ms, 1,048 to 1,089 |
 
-`experiments/lossy-viewers/thin-sacks.patch` is the filter's part of the third and fourth rows. It ran only in these trials, and has no tests.
+`experiments/lossy-viewers/thin-sacks.patch` applies to `88be0893`, and is the filter's part of the third and fourth rows. It ran only in these trials, and has no tests.
 The first guess was that acknowledgements and `TCP_INFO` were the cause. It was the pacing. Bursts for links that may be fast saved no packets,
 and a fixed 40 ms saved 12% more packets, but would overflow short queues.
 
@@ -41,3 +41,26 @@ These are single trials on four relays with the sealer and the filter at tc, alt
 
 So a provisioned core has carried 625 viewers once, about 1.3 times the 480 of an earlier search. **The target of twice is missed.** Interrupts still take half of a full core,
 and a profile puts most of them in TCP's input. The filter is disarmed during each repair of a loss, and thinning those acknowledgements costs frames.
+
+## A second attempt
+
+[Profiles on a Zen 5 core](kernel-time.md) put a lossy phone at 2,000 µs per second, three times a viewer on Wi-Fi. The target of 960 viewers per provisioned core needs about 1,100.
+
+| TCP input | Timer interrupts | Sending | Forwarding | User code | Polls and the filter | `TCP_INFO` and `SIOCOUTQ` | Other |
+|---|---|---|---|---|---|---|---|
+| 460 | 340 | 310 | 200 | 310 | 120 | 100 | 160 |
+
+A phone repairs a loss 1.2 times a second, for about a round trip. It then gets 44 selective acknowledgements per second. Dropping all of them would save at most 200 µs
+of input, or 7% of the audience's time, and the trials above lost 2.5 points for about that much. **So thinning them is rejected for good.**
+
+The guess was that the other acknowledgements can be thinned for free, with a hold of one burst, if each read of `TCP_INFO` arms the filter again.
+`experiments/lossy-viewers/thin-paced.patch` does that to `f0402834`. Each row is one run with 120 phones and the same seed.
+
+| Hold | Packets that TCP gets, per phone and second | Packets sent | Pacing timers | Efficiency |
+|---|---|---|---|---|
+| None | 102 | 58 | 34 | 0.732 |
+| 20 ms | 76 | 60 | 35 | 0.724 |
+| 40 ms | 71 | 59 | 35 | 0.723 |
+
+That saves about 6% of a phone's time and costs 0.8 points, so it was not kept either. Timers and small packets remain, and they are 40% of the cost.
+The relay could release bursts from its own loop instead, which would avoid about half of the timers (9% of a phone's time, estimated). No combination of these reaches the target.
