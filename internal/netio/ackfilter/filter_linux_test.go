@@ -152,6 +152,24 @@ func TestSilenceIsATimeoutOnlyBeyondTheRoundTrip(t *testing.T) {
 	})
 }
 
+func TestRepeatOfADroppedAcknowledgementEndsTheSilence(t *testing.T) {
+	runVariants(t, func(f *fixture) {
+		const earlierTime = testTime - 100
+		for _, data := range [][]byte{nil, {1}} {
+			f.restartWrite()
+			f.flow.progressTime.Store(earlierTime)
+			f.expectAck(1000, true)
+			repeat := f.ack
+			repeat.ackedBytes, repeat.data = 1000, data
+			// Only the first repeat restarts TCP's timer.
+			for _, expectedTime := range []uint32{testTime, earlierTime} {
+				testenv.RequireEqual(f.t, "the repeat is dropped", f.isDropped(repeat.encode()), false)
+				testenv.RequireEqual(f.t, "progressTime", f.flow.progressTime.Swap(earlierTime), expectedTime)
+			}
+		}
+	})
+}
+
 func TestTruncatedHeadersPass(t *testing.T) {
 	runVariants(t, func(f *fixture) {
 		ack := f.ack

@@ -190,13 +190,15 @@ func buildLossCheck(readClock asm.Instruction) code {
 		},
 		loadNumber(asm.R5, ackOffset, asm.Word),
 		code{
-			loadField(asm.R1, lastAckField), asm.Sub.Reg32(asm.R1, asm.R5), asm.JSGE.Imm32(asm.R1, 0, "record"),
+			loadField(asm.R1, passedAckField), asm.Sub.Reg32(asm.R1, asm.R5), asm.JSGE.Imm32(asm.R1, 0, "record"),
 			// After a timeout the window is one segment. A time in the future disarms the flow too.
 			loadField(asm.R3, limitsField), asm.RSh.Imm(asm.R3, roundTripShift), asm.And.Imm(asm.R3, math.MaxUint8),
 			asm.Add.Imm(asm.R3, minTimeoutTicks+maxClockLagTicks), loadField(asm.R2, progressTimeField),
 			asm.Mov.Reg32(asm.R1, asm.R0), asm.Sub.Reg32(asm.R1, asm.R2), asm.Add.Imm32(asm.R1, maxClockLagTicks),
 			asm.JGE.Reg32(asm.R1, asm.R3, "timeout"),
 			asm.JNE.Imm(tcpLengthRegister, 0, "progress"),
+			// The duplicate of one that was dropped is new to TCP.
+			loadField(asm.R1, lastAckField), asm.Sub.Reg32(asm.R1, asm.R5), asm.JSGE.Imm32(asm.R1, 0, "progress"),
 		},
 		loadNumber(asm.R1, flagsOffset, asm.Half), code{asm.And.Imm(asm.R1, allFlags), asm.JNE.Imm(asm.R1, ackFlag, "progress")},
 	)
