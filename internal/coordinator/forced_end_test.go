@@ -14,25 +14,28 @@ import (
 
 var activeEncoderStatus = protocol.EncoderStatus{Epoch: 1, ConnectedEpoch: 1, Publishing: true, LastTimestamp: 1}
 
+// Each scope has its own fixture, because its matches would share one encoder status.
 func TestEndRequestWaitsForTheEncoderToDisconnect(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, localcluster.Spec{Coordinators: 1, Origins: 1, Relays: 1, Archives: 3, TLS: true}, Config{AbandonTimeout: time.Hour})
 	for _, scope := range []auth.Scope{auth.ScopeAdmin, auth.ScopePublish} {
-		match, probeCount, isFencedEarly := string(scope), 0, true
-		f.startMatch(0, match)
-		f.setEncoderStatus("origin-0", activeEncoderStatus)
-		f.withState(func() {
-			f.fencedEpoch = 0
-			f.onProbe = func(status *protocol.EncoderStatus) {
-				if probeCount++; probeCount == 3 {
-					isFencedEarly, status.Publishing = f.fencedEpoch != 0 || status.Epoch != 1, false
+		t.Run(string(scope), func(t *testing.T) {
+			spec := localcluster.Spec{Coordinators: 1, Origins: 1, Relays: 1, Archives: 3, TLS: true}
+			f, probeCount, isFencedEarly := startFixture(t, spec, Config{AbandonTimeout: time.Hour}), 0, true
+			f.startMatch(0, "final")
+			f.setEncoderStatus("origin-0", activeEncoderStatus)
+			f.withState(func() {
+				f.fencedEpoch = 0
+				f.onProbe = func(status *protocol.EncoderStatus) {
+					if probeCount++; probeCount == 3 {
+						isFencedEarly, status.Publishing = f.fencedEpoch != 0 || status.Epoch != 1, false
+					}
 				}
-			}
+			})
+			token := testenv.Must(f.layout.MintToken(scope, "final"))(t)
+			testenv.RequireNoError(t, f.callWithToken(0, token, http.MethodPost, "/v1/matches/final/end", nil))
+			f.withState(func() { requireEqual(t, "fenced before the disconnection", isFencedEarly, false) })
+			requireEqual(t, "state", f.getRecord(0, "final").State, protocol.MatchEnded)
 		})
-		token := testenv.Must(f.layout.MintToken(scope, match))(t)
-		testenv.RequireNoError(t, f.callWithToken(0, token, http.MethodPost, "/v1/matches/"+match+"/end", nil))
-		f.withState(func() { requireEqual(t, match+": fenced before the disconnection", isFencedEarly, false) })
-		requireEqual(t, match+": state", f.getRecord(0, match).State, protocol.MatchEnded)
 	}
 }
 

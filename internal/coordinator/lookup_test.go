@@ -21,10 +21,11 @@ func TestReplayLookupBypassesACachedSchedule(t *testing.T) {
 	schedule := testenv.Must(etcd.Server.Range(t.Context(), &etcdserverpb.RangeRequest{Key: cachedKey}))(t).Kvs[0].Value
 	f.startMatch(0, "final")
 
-	// The cache follows only this copy of the record, so it now lags as it does before the grant's watch event.
-	testenv.Must(etcd.Server.Put(t.Context(), &etcdserverpb.PutRequest{Key: cachedKey, Value: schedule}))(t)
 	relay := f.agents["relay-0"]
 	f.waitForCondition("a lookup returns the cached schedule", func() bool {
+		// The cache follows only this copy of the record, so it now lags as it does before the grant's watch event.
+		// Any background write of the record restores the copy.
+		testenv.Must(etcd.Server.Put(t.Context(), &etcdserverpb.PutRequest{Key: cachedKey, Value: schedule}))(t)
 		record, _, _ := relay.LookupMatch(t.Context(), "final")
 		return record.State == protocol.MatchScheduled
 	})

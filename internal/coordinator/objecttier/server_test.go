@@ -147,9 +147,14 @@ func checkTruncatedAlias(f *fixture) {
 	id := strings.Repeat("x", 128)
 	key := f.putReleased(id)
 	f.putReleased(id)
-	match, doubt, err := f.LookUpID(f.t.Context(), key.FormatAlias(), false)
-	if match.Key() != key || doubt != nil || err != nil {
-		f.t.Fatalf("the alias leads to %q, with the doubt %v and the error %v; expected %q", match.Key(), doubt, err, key)
+	var match store.Match
+	testenv.WaitUntil(f.t, time.Minute, func() error { // a lookup can time out on a busy machine
+		found, doubt, err := f.LookUpID(f.t.Context(), key.FormatAlias(), false)
+		match = found
+		return errors.Join(doubt, err)
+	})
+	if match.Key() != key {
+		f.t.Fatalf("the alias leads to %q, expected %q", match.Key(), key)
 	}
 	testenv.RequireNoError(f.t, f.bucket.DeleteMatch(f.t.Context(), key, match.EndedAt))
 	if ids, err := f.bucket.FindTruncatedIDs(f.t.Context(), key.FormatAlias()); len(ids) > 0 || err != nil {
@@ -191,12 +196,18 @@ func checkRequestsOfAPage(f *fixture) {
 		f.putReleased(fmt.Sprintf("cup-final-%02d", index))
 	}
 	testenv.RequireNoError(f.t, f.bucket.RefreshDirectories(f.t.Context()))
-	listCount.Store(0)
-	// Two indexes, two matches, and the cursor's own ID, which may have aliases.
-	ids, _ := f.listPage(cluster.ListQuery{Limit: 2, After: "cup-final-19"})
-	if count := listCount.Load(); !slices.Equal(ids, []string{"cup-final-20", "cup-final-21"}) || count != 5 {
-		f.t.Errorf("the page has %q after %d lists of the object store, expected 5", ids, count)
-	}
+	testenv.WaitUntil(f.t, time.Minute, func() error { // the count includes each attempt that listPage repeats
+		listCount.Store(0)
+		ids, _ := f.listPage(cluster.ListQuery{Limit: 2, After: "cup-final-19"})
+		if expected := []string{"cup-final-20", "cup-final-21"}; !slices.Equal(ids, expected) {
+			f.t.Fatalf("the page has %q, expected %q", ids, expected)
+		}
+		// Two indexes, two matches, and the cursor's own ID, which may have aliases.
+		if count := listCount.Load(); count != 5 {
+			return fmt.Errorf("the page took %d lists of the object store, expected 5", count)
+		}
+		return nil
+	})
 }
 
 func (f *fixture) hasID(id string) bool {

@@ -123,8 +123,9 @@ func TestSuddenLimitShedsTheNewestWithinASecondAndIsForgottenLater(t *testing.T)
 		n.capacity, n.isPolicer = 60, isPolicer
 		n.advance(time.Second, 0)
 		requireBetween(t, "viewers", len(n.viewers), 45, 52)
-		if n.GetStatus().State != Overloaded || len(admitViewers(n.Controller, ResumingViewer, 10)) > 1 {
-			t.Fatalf("status = %+v; expected Overloaded, and no admission into the queue", n.GetStatus())
+		status := n.GetStatus()
+		if status.State != Overloaded || !status.HasDelayedViewers || len(admitViewers(n.Controller, ResumingViewer, 10)) > 1 {
+			t.Fatalf("status = %+v; expected Overloaded, HasDelayedViewers, and no admission into the queue", status)
 		}
 		n.advance(20*time.Second, 0)
 		requireBetween(t, "revoked of the earliest viewers", countRevoked(earliest), 0, 0)
