@@ -5,19 +5,19 @@ import (
 	"time"
 )
 
-// The cases are at the limits that docs/guarantees.md states for distant viewers.
+// The cases are at the limits that docs/guarantees.md states for distant viewers. Those without limitsFreeze freeze for up to 1.6 s.
 func TestDistantViewersLoseNoFrameInAFailover(t *testing.T) {
 	const millisecond, second = time.Millisecond, time.Second
 	for name, test := range map[string]relayFaultCase{
 		"a joiner at 400 ms": {
-			relayCount: 1, minRoundTrip: 350 * millisecond, maxRoundTrip: 400 * millisecond, maxDelay: second,
+			relayCount: 1, minRoundTrip: 350 * millisecond, maxRoundTrip: 400 * millisecond, maxDelay: second, limitsFreeze: true,
 		},
 		"two relays pause": {
 			relayCount: 2, minRoundTrip: 120 * millisecond, maxRoundTrip: maxRoundTrip, minDelay: 7 * second, maxDelay: 9 * second,
 		},
 		"two relays crash": {
 			relayCount: 2, minRoundTrip: 120 * millisecond, maxRoundTrip: maxRoundTrip, minDelay: 7 * second, maxDelay: 9 * second,
-			failProcess: (*process).killProcess,
+			failProcess: (*process).killProcess, limitsFreeze: true,
 		},
 		"the end of a still picture": {
 			relayCount: 1, minRoundTrip: 250 * millisecond, maxRoundTrip: maxRoundTrip,
@@ -25,7 +25,7 @@ func TestDistantViewersLoseNoFrameInAFailover(t *testing.T) {
 		},
 		"packet loss": {
 			relayCount: 1, minRoundTrip: 160 * millisecond, maxRoundTrip: 200 * millisecond, lossPercent: 1,
-			rateRatio: 4, minDelay: 4 * second, maxDelay: 6 * second,
+			rateRatio: 4, minDelay: 4 * second, maxDelay: 6 * second, limitsFreeze: true,
 		},
 	} {
 		t.Run(name, func(t *testing.T) { test.checkSeeds(t, getSeedCount()/50) })
@@ -35,7 +35,7 @@ func TestDistantViewersLoseNoFrameInAFailover(t *testing.T) {
 func TestPacketLossAloneCostsDistantViewersNoFrame(t *testing.T) {
 	const relayCount, lossPercent = 3, 1
 	t.Parallel()
-	runSeeds(getSeedCount()/100, func(seed uint64) {
+	runSeeds(max(getSeedCount()/100, 1), func(seed uint64) {
 		w, v := startDistantViewer(seed, relayCount, lossPercent)
 		w.runUntil(40 * time.Second)
 		if v.checkCompleteness(0); len(w.violations) > 0 {

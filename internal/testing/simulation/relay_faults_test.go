@@ -26,6 +26,8 @@ type relayFaultCase struct {
 	stillDuration time.Duration
 	// failProcess is nil for a pause.
 	failProcess func(*process)
+	// limitsFreeze applies maxFreeze to a case that would otherwise be exempt from it.
+	limitsFreeze bool
 }
 
 func (c relayFaultCase) runWorld(seed uint64, logf func(string, ...any)) *world {
@@ -48,7 +50,7 @@ func (c relayFaultCase) runWorld(seed uint64, logf func(string, ...any)) *world 
 	rateKbps := cmp.Or(c.rateRatio, drawItem(w.random, 1.5, 4, 20)) * float64(w.bitrateKbps)
 	// This enables the freeze limit. A retransmission or a new measurement of a distant link may exceed it without costing a frame.
 	isUndelayed := c.lossPercent == 0 && c.stillDuration == 0 && roundTrip <= maxRoundTrip
-	w.hasIsolatedFaults = c.relayCount == 1 && isUndelayed || roundTrip <= maxNearRoundTrip
+	w.hasIsolatedFaults = c.limitsFreeze || c.relayCount == 1 && isUndelayed || roundTrip <= maxNearRoundTrip
 	access := tcplink.Config{Seed: w.random.Uint64(), LossPercent: c.lossPercent}
 	access.Profile = link.NewConstant(rateKbps, roundTrip, 100*time.Millisecond+2*roundTrip)
 	v := &viewer{isFast: true, joinsInOneConnection: c.joinsInOneConnection}

@@ -60,7 +60,7 @@ func TestFlashCrowdThatJoinsInOneConnectionOverloadsNoRelay(t *testing.T) {
 	m := newScaleModel(1, targetRelayCount)
 	m.joinsInOneConnection = true
 	m.joinViewers("match-0", targetHeadlineCount)
-	m.checkViewerBalance(t, 1.3)
+	m.checkViewerBalance(t, 1.25)
 }
 
 // The snapshot shows the crowd seconds late, and each placer sees only a few of its viewers.
