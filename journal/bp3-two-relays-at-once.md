@@ -53,4 +53,5 @@ Viewers within 120 ms cost nothing more. The 1,200 frames are one GOP of each vi
 Probably the third relay also had to start that match, with both of its parents paused.
 
 **What remains.** Two pauses in the first second after the first frame cost frames in 9 of 100 seeds up to 120 ms, and in all beyond 200 ms.
+After 4 to 6 s, as in the former expected failure, 8 of 300 seeds at 200 to 300 ms still lose frames. From 7 s on none does, but 10 of 300 freeze for 1.5 to 1.6 s.
 `TestKnownBugBP3TwoRelayPausesCostDistantJoinersFrames` shows that. `TestDistantViewersLoseNoFrameInAFailover` has the fixed cases.

@@ -37,7 +37,7 @@ These are the seeds of 100 that lose frames in a relay's pause, at 250 to 300 ms
 | A silence timeout of 300 instead of 500 ms (not kept) | 12.5 | Not run |
 
 Without the condition of a random loss, 19 weak viewers in the scheduler's tests got late frames, behind token buckets and short queues. With it, three audiences of 10,000 weak viewers
-have the same 0, 3 and 13 violations as before, and the distant lossy one has 5 instead of 9. With 2% loss and no fault, 1 of 40 runs of 40 s still loses frames.
+have the same 0, 3 and 13 violations as before, and the distant lossy one has 5 instead of 9. With 2% loss and no fault, 5 of 100 runs of 40 s still lose frames, and none with 1%.
 
 **What remains.** The four traces that were read show repeated stalls of TCP or a late Pong, which the [arithmetic](../docs/guarantees.md#distant-viewers) has no room for at 300 ms.
 `TestKnownBugBP30PacketLossInADistantFailoverCostsFrames` shows that. `TestPacketLossAloneCostsDistantViewersNoFrame` and `TestDistantViewersLoseNoFrameInAFailover` have the fixed cases.

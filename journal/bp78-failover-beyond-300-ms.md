@@ -29,6 +29,8 @@ look slow, so the viewer had asked for the padding only at its first picture.
 | The viewer measures its link with 12 kB of padding, which TCP sends unpaced, and warms up while it has no picture | 1 and 4. With mixed links, 5.5 |
 | Padding counts as the answer once the Pong is due | 0 of 200 with mixed links |
 
+That last row did not hold. A later run of the final code had a loss in 5 of 300 seeds at 350 to 400 ms, the first in seed 85, and the regular test has 80. They were not traced.
+
 At 400 to 450 ms, 1 of 100 established viewers loses frames, and at 450 to 500 ms, 69 of 100 joiners. That matches the [arithmetic](../docs/guarantees.md#distant-viewers).
 
 **Other faults.** A harsher variant of the random schedules has three relays and one viewer on a link of 1.5 times the bitrate, so its standby's relay lacks the match.
