@@ -143,12 +143,10 @@ func checkOrderOfAliases(f *fixture) {
 	}
 }
 
-func checkTruncatedAlias(f *fixture) {
-	id := strings.Repeat("x", 128)
-	key := f.putReleased(id)
-	f.putReleased(id)
-	var match store.Match
-	testenv.WaitUntil(f.t, time.Minute, func() error { // a lookup can time out on a busy machine
+// requireAlias returns the match with the alias of key. It repeats a lookup that has timed out on a busy machine.
+func (f *fixture) requireAlias(key cluster.MatchKey) (match store.Match) {
+	f.t.Helper()
+	testenv.WaitUntil(f.t, time.Minute, func() error {
 		found, doubt, err := f.LookUpID(f.t.Context(), key.FormatAlias(), false)
 		match = found
 		return errors.Join(doubt, err)
@@ -156,6 +154,14 @@ func checkTruncatedAlias(f *fixture) {
 	if match.Key() != key {
 		f.t.Fatalf("the alias leads to %q, expected %q", match.Key(), key)
 	}
+	return match
+}
+
+func checkTruncatedAlias(f *fixture) {
+	id := strings.Repeat("x", 128)
+	key := f.putReleased(id)
+	f.putReleased(id)
+	match := f.requireAlias(key)
 	testenv.RequireNoError(f.t, f.bucket.DeleteMatch(f.t.Context(), key, match.EndedAt))
 	if ids, err := f.bucket.FindTruncatedIDs(f.t.Context(), key.FormatAlias()); len(ids) > 0 || err != nil {
 		f.t.Errorf("the index has %q after the deletion, with the error %v", ids, err)
@@ -178,9 +184,7 @@ func checkUnindexedAlias(f *fixture) {
 		testenv.RequireNoError(f.t, f.bucket.Client.DeleteObject(f.t.Context(), name))
 	}
 	for _, key := range keys {
-		if match, doubt, err := f.LookUpID(f.t.Context(), key.FormatAlias(), false); match.Key() != key || doubt != nil || err != nil {
-			f.t.Errorf("the alias leads to %q, with the doubt %v and the error %v; expected %q", match.Key(), doubt, err, key)
-		}
+		f.requireAlias(key)
 	}
 }
 
