@@ -14,6 +14,10 @@ import (
 // standbyTimeout without a Ping closes a standby. Viewers send one every 5 s.
 const standbyTimeout = 30 * time.Second
 
+// revocationDelay keeps a standby open after its promise was revoked. A failover revokes the promises at the margin while
+// their Resume messages are on their way, and those viewers may still fit.
+const revocationDelay = time.Second
+
 // peerAnnouncementDuration extends AnnouncePeer to viewers that connect with a ticket from just before it.
 const peerAnnouncementDuration = 10 * time.Second
 
@@ -38,6 +42,8 @@ type standby struct {
 	listener           *ListenerConfig
 	handshakeRoundTrip time.Duration
 	paddingBytes       int
+	// isExpiring is true once the session has seen that its promise is revoked. No Ping then extends its timeout.
+	isExpiring bool
 }
 
 // getStandbyDelay returns that of protocol.Accept. Standbys are half of a crowd's handshakes, and the other relays have the same crowd.
@@ -74,10 +80,13 @@ func (s *session) startStandby(now time.Duration, request *standby) error {
 
 // maintainStandby is the counterpart of produceOutput.
 func (s *session) maintainStandby(now time.Duration) {
+	if !s.standby.isExpiring && s.reservation.IsRevoked() {
+		s.standby.isExpiring, s.phaseTime = true, now+revocationDelay-standbyTimeout
+	}
 	switch e := s.engine; {
 	case e.isDraining() || e.isClosed():
 		s.closeWithError(now, closedUnavailable, protocol.Errorf(protocol.CodeUnavailable, "node %s is stopping", e.nodeID))
-	case s.reservation.IsRevoked():
+	case s.standby.isExpiring && now >= s.phaseTime+standbyTimeout:
 		s.closeWithError(now, closedUnavailable, errPromiseRevoked)
 	case now >= s.phaseTime+standbyTimeout:
 		s.closeWithError(now, closedStalled, protocol.Errorf(protocol.CodeUnavailable, "the standby sent no Ping for %v", standbyTimeout))
@@ -91,10 +100,9 @@ func (s *session) handleStandbyMessage(now time.Duration, data []byte) error {
 	}
 	switch message := message.(type) {
 	case *protocol.Ping:
-		if s.reservation.IsRevoked() {
-			return errPromiseRevoked
+		if !s.standby.isExpiring {
+			s.phaseTime = now
 		}
-		s.phaseTime = now
 		s.reportMatchState()
 		s.answerPing(message)
 		return nil

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/stream/overload"
+	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -47,6 +49,20 @@ func TestPromisedStandbyIsClosedUnaskedOnceANewViewerNeedsItsRoom(t *testing.T) 
 		oldest.waitForState(protocol.StateHealthy)
 		idle.expectError(protocol.CodeOverloaded, "no longer has room")
 	})
+}
+
+func TestRevokedStandbyStaysOpenForAResumeThatIsOnItsWay(t *testing.T) {
+	f := newFixture(t, Config{}, false)
+	m, now := f.newManualSession(), clock.Now()
+	m.phase, m.phaseTime, m.standby = phaseStandby, now, &standby{subscribe: &standbyRequest}
+	f.engine.Controller.ShedOverdue(&m.reservation)
+	m.run(now, m.workspace, 0)
+	testenv.RequireNoError(t, m.handleStandbyMessage(now+revocationDelay/2, protocol.Append(nil, &protocol.Ping{})))
+	m.run(now+revocationDelay-1, m.workspace, 0)
+	requireEqual(t, "phase", m.phase, phaseStandby)
+	requireEqual(t, "wake time", m.getWakeTime(), now+revocationDelay)
+	m.run(now+revocationDelay, m.workspace, 0)
+	requireEqual(t, "phase", m.phase, phaseClosing)
 }
 
 func TestDrainClosesStandbys(t *testing.T) {
