@@ -56,6 +56,12 @@ The Accept now delays the first standby by 15 to 60 times the handshakes' wait. 
 
 The cost is that such a viewer needs a handshake if its relay fails in that time.
 
+## Second standbys took the promises
+
+`tight_failover` passed twice, and then failed twice once distant viewers had a second standby. Those filled each relay's room for promises, so some viewers had no standby at all, and froze for 1,052 ms.
+In the other run, the failover itself revoked a promise while its Resume was on its way, on a relay that ended 33 viewers below its limit. That viewer missed 60 frames.
+A second standby now yields to first ones, and a revoked standby stays open for a second.
+
 ## `wide_tree`
 
 That scenario runs 128 nodes, 2,000 encoders and 7,500 viewers on one machine. These runs had 32 virtual cores:

@@ -31,6 +31,8 @@ type Subscribe struct {
 	// Standby, which requires Paused, only authenticates the connection. The relay neither
 	// fetches the match nor reserves capacity until Resume.
 	Standby bool `json:"standby,omitempty"`
+	// SecondStandby gives up its room to the first standbys of other viewers.
+	SecondStandby bool `json:"second_standby,omitempty"`
 	// Undelayed, from a child relay, asks for the stream without its spectator delay. A viewer's token decides instead.
 	Undelayed bool `json:"undelayed,omitempty"`
 	// FeedLimit, if positive, makes an origin refuse the subscription if it already feeds that many relays.

@@ -213,6 +213,7 @@ func (s *Session) HandleOpen(now time.Duration, id transport.ConnectionID) {
 		subscribe.Cursor, subscribe.LinkKbps = s.getResumeCursor(), s.getResumeKbps()
 	case s.fault == faultNone && c.isStandby:
 		subscribe.Paused, subscribe.Standby, subscribe.Relay = true, true, s.current.endpoint.Node
+		subscribe.SecondStandby = c.isSecond
 	case s.fault == faultSilence && s.config.Timing.IsViewer && s.current.level == protocol.LevelFull:
 		// The Accept would be followed by a Resume, so this saves a round trip.
 		c.isStandby, c.isResumed, s.playback.hasQueued = false, true, true

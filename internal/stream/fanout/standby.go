@@ -67,6 +67,7 @@ func drawStandbyDelay(handshakeDelay, roundTrip time.Duration) time.Duration {
 // startStandby is the counterpart of subscribe for an authorized standby.
 func (s *session) startStandby(now time.Duration, request *standby) error {
 	byteRate := s.engine.findStream(request.subscribe.Match).getByteRate()
+	s.reservation.IsOptional = request.subscribe.SecondStandby
 	if err := s.engine.Controller.Promise(&s.reservation, request.subscribe.Relay, byteRate); err != nil {
 		return err
 	}

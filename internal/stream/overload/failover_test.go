@@ -51,3 +51,23 @@ func TestCPUKeepsEveryStandbyAndRefusesOnlyTheSurplusAtItsResume(t *testing.T) {
 		}
 	})
 }
+
+func TestSecondStandbysYieldToFirstOnesAndAreRevokedFirst(t *testing.T) {
+	c := New(Limits{ViewerCount: 10})
+	optional := admitUntilRefused(func(r *Reservation) error {
+		r.IsOptional = true
+		return c.Promise(r, "a", 0)
+	})
+	requireBetween(t, "second standbys", len(optional), 10, 10)
+	first := make([]*Reservation, 6)
+	for index := range first {
+		first[index] = new(Reservation)
+		if err := c.Promise(first[index], "a", 0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	requireBetween(t, "revoked second standbys", countRevoked(optional), 6, 6)
+	admitViewers(c, NewViewer, 5)
+	requireBetween(t, "revoked second standbys", countRevoked(optional), 10, 10)
+	requireBetween(t, "revoked first standbys", countRevoked(first), 1, 1)
+}

@@ -36,6 +36,8 @@ func (d demand) addViewer(viewer demand) demand {
 type Reservation struct {
 	// OnRevoke may be nil. It must neither block nor call the controller.
 	OnRevoke func()
+	// IsOptional makes a promise yield to the others of its relay. It must be set before Promise.
+	IsOptional bool
 
 	isRevoked, shouldMove atomic.Bool
 	// Controller.mutex guards the remaining fields.
@@ -64,6 +66,14 @@ func (a *account) getNewest() *Reservation {
 		return element.Value.(*Reservation)
 	}
 	return nil
+}
+
+// findOptional returns the oldest optional standby, or nil, and the sum of all. They are the last members.
+func (a *account) findOptional() (oldest *list.Element, total demand) {
+	for element := a.members.Back(); element != nil && element.Value.(*Reservation).IsOptional; element = element.Prev() {
+		oldest, total = element, total.add(element.Value.(*Reservation).demand, 1)
+	}
+	return oldest, total
 }
 
 // ledger holds all reservations, so that a burst of joins counts before its load can be measured.

@@ -95,7 +95,12 @@ func (c *Controller) Promise(r *Reservation, relay string, byteRate int64) error
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	standbys, needed := c.getStandbyAccount(relay), c.getViewerDemand(byteRate)
-	resource, isFull := c.findRefusal(NewViewer, c.sumAfterFailure(standbys), needed)
+	load := c.sumAfterFailure(standbys)
+	oldestOptional, optional := standbys.findOptional()
+	if !r.IsOptional {
+		load = load.add(optional, -1)
+	}
+	resource, isFull := c.findRefusal(NewViewer, load, needed)
 	if isFull && !c.limitsStandbys(resource) {
 		resource, isFull = c.findRefusal(NewViewer, c.sumSubscribers(), needed)
 	}
@@ -103,6 +108,9 @@ func (c *Controller) Promise(r *Reservation, relay string, byteRate int64) error
 		return c.refuse(resource)
 	}
 	c.insert(r, standbys, needed)
+	if !r.IsOptional && oldestOptional != nil {
+		standbys.members.MoveBefore(r.element, oldestOptional)
+	}
 	c.reclaimRoom()
 	return nil
 }

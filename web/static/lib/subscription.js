@@ -166,6 +166,7 @@ export class Subscription {
       ...this.#createSubscribe(now),
       ...(connection.paused ? { paused: true, standby: connection.isStandby } : this.#getResumeFields()),
       ...(connection.isStandby && { relay: this.#failover.current?.endpoint.node }),
+      ...(connection.isStandby && connection.isSecond && { second_standby: true }),
     });
   }
 
