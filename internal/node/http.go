@@ -31,8 +31,8 @@ const (
 	// requestTimeout applies to the TLS handshake, and again to reading a request.
 	requestTimeout = 10 * time.Second
 	idleTimeout    = time.Minute
-	// writeStallTimeout applies to each write, so that a long replay is not cut off.
-	writeStallTimeout    = time.Minute
+	// WriteStallTimeout applies to each write, so that a long replay is not cut off.
+	WriteStallTimeout    = time.Minute
 	maxHeaderSize        = 16 << 10
 	maxPublicConnections = 16384
 	// shutdownTimeout is how long requests in progress may run after a drain starts.
@@ -97,7 +97,7 @@ func (rt *Runtime) newClientFacingServer(security *auth.Security, handler http.H
 		handler.ServeHTTP(deadlineWriter{w}, request)
 	}))
 	server.ReadTimeout = requestTimeout
-	server.WriteTimeout = writeStallTimeout
+	server.WriteTimeout = WriteStallTimeout
 	server.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
 		return context.WithValue(ctx, connectionKey{}, &clientConnection{socket: connection})
 	}
@@ -227,7 +227,7 @@ func allowCrossOrigin(next http.Handler) http.Handler {
 type deadlineWriter struct{ http.ResponseWriter }
 
 func (w deadlineWriter) Write(data []byte) (int, error) {
-	if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(writeStallTimeout)); err != nil {
+	if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(WriteStallTimeout)); err != nil {
 		return 0, err
 	}
 	return w.ResponseWriter.Write(data)

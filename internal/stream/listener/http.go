@@ -167,6 +167,9 @@ func (h *handshake) handOverHTTP(connection *net.TCPConn) error {
 	if err != nil || string(start) == subscribeStart {
 		return err
 	}
+	if err := h.socket.SetPeerTimeout(node.WriteStallTimeout); err != nil { // a download may pause for that long
+		return err
+	}
 	handedOver := &httpConn{Conn: raw, listener: l, tcp: connection, raw: raw, input: h.R, output: h.Writer}
 	handedOver.ctx, handedOver.cancel = context.WithCancel(context.Background())
 	handedOver.reservation.OnRevoke = func() { go handedOver.abort() }

@@ -109,6 +109,11 @@ func New(now time.Duration, connection net.Conn, options Options) (*Socket, erro
 	})
 }
 
+// SetPeerTimeout changes how long the peer may acknowledge nothing, or keep its receive window closed.
+func (s *Socket) SetPeerTimeout(timeout time.Duration) error {
+	return controlDescriptor(s.raw, func(descriptor int) error { return setPeerTimeout(descriptor, timeout) })
+}
+
 // NewModel returns a socket without a descriptor, whose wire never blocks.
 func NewModel(wire Wire, control Control) *Socket {
 	return &Socket{Plaintext: wire, Wire: wire, Control: control, descriptor: -1}

@@ -20,6 +20,8 @@ func limitSendQueue(descriptor, maxUnsentBytes int) error {
 	return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, sendBufferFactor*maxUnsentBytes)
 }
 
+func setPeerTimeout(int, time.Duration) error { return nil }
+
 // CountUnsentBytes returns the length of the send buffer, bytes in flight included.
 func (s *Socket) CountUnsentBytes(time.Duration) (int, error) {
 	return unix.GetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_NWRITE)

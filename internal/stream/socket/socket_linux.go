@@ -27,7 +27,11 @@ const (
 func limitSendQueue(descriptor, maxUnsentBytes int) error {
 	return errors.Join(
 		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes),
-		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(deadPeerTimeout.Milliseconds())))
+		setPeerTimeout(descriptor, deadPeerTimeout))
+}
+
+func setPeerTimeout(descriptor int, timeout time.Duration) error {
+	return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 }
 
 // countOutputBytes returns the bytes that the kernel has accepted since the connection began.
