@@ -88,6 +88,12 @@ func checkMatchEnd(s *browserSite) {
 	game.runActions(chromedp.EmulateViewport(1280, 900))
 	game.runScript("await embedPlayer(%q, {match: 'final', controls: ''})", s.url)
 	game.waitForPictures(1)
+	front := s.openTab()
+	front.runActions(chromedp.Navigate(s.url + "/"))
+	front.waitUntil("player.match === 'final' && player.state === 'playing'")
+	front.runScript("player.focus()")
+	front.runActions(chromedp.KeyEvent("f"))
+	front.waitUntil("document.fullscreenElement === player")
 	const hasBars = "document.getElementById('slow-timeline').getContext('2d').getImageData(900, 70, 300, 1).data.some(Boolean)"
 	s.openPage("/compare?match=final")
 	s.waitUntil(hasBars)
@@ -101,6 +107,10 @@ func checkMatchEnd(s *browserSite) {
 	s.waitForText("title", "final")
 	s.clickElement("document.getElementById('next-match')")
 	s.waitUntil("title.textContent === 'next' && document.getElementById('fast-player').state === 'playing' && notice.hidden")
+
+	front.waitUntil(cardTitles + ".includes('next') && player.match === 'final' && player.state === 'ended'")
+	front.runScript("await document.exitFullscreen()")
+	front.waitUntil("player.match === 'next'")
 
 	game.waitUntil("%s.textContent === 'Watch the replay'", selectPart("action"))
 	game.clickElement(selectPart("action"))

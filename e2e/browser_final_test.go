@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -69,8 +70,8 @@ func startFinalFixture(t *testing.T) *finalFixture {
 	return f
 }
 
-// requireSuccess takes the page's report, and checks that the export of OBS's match has every picture.
-func (f *finalFixture) requireSuccess(t *testing.T, report firefoxReport) {
+// requireSuccess takes the page's report, and checks that the export of OBS's match has every picture, and that of the game both tracks.
+func (f *finalFixture) requireSuccess(t *testing.T, report firefoxReport, gameFileName string) {
 	if report.Error != "" {
 		t.Fatal(report.Error)
 	}
@@ -85,6 +86,9 @@ func (f *finalFixture) requireSuccess(t *testing.T, report firefoxReport) {
 		return nil
 	})
 	requirePictures(t, exportEndedMatch(t, f.Cluster, "obs"), mediatest.DecodeInput(t, "-i "+sender.copyPath+" -an"))
+	path := filepath.Join(t.TempDir(), gameFileName)
+	testenv.Must(f.RunCommand(t, "replay", "--match=final", "--output="+path))(t)
+	mediatest.RunFFmpeg(t, nil, "-i "+path+" -map 0:v -map 0:a -c copy -f null -")
 }
 
 // listCertificateOverrides returns the lines of a cert_override.txt, with which Firefox accepts the nodes of c.
@@ -116,7 +120,7 @@ func TestChromiumRunsAFinalThroughFailures(t *testing.T) {
 	browser.runActions(chromedp.Navigate(server.URL + f.pagePath))
 	select {
 	case report := <-reports:
-		f.requireSuccess(t, report)
+		f.requireSuccess(t, report, "final.mp4")
 	case <-time.After(2 * testcluster.Timeout):
 		t.Error("Chromium posted no report")
 	}
@@ -125,5 +129,5 @@ func TestChromiumRunsAFinalThroughFailures(t *testing.T) {
 func TestFirefoxRunsAFinalThroughFailures(t *testing.T) {
 	runInParallel(t, browserCoreCount)
 	f := startFinalFixture(t)
-	f.requireSuccess(t, runFirefox(t, f.mux, f.pagePath, listCertificateOverrides(t, f.Cluster)...))
+	f.requireSuccess(t, runFirefox(t, f.mux, f.pagePath, listCertificateOverrides(t, f.Cluster)...), "final.webm")
 }

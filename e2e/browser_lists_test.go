@@ -60,6 +60,17 @@ func checkPhoneLayouts(s *browserSite) {
 		}
 	}
 
+	for _, path := range []string{"/watch?match=final", "/replay?match=final"} {
+		s.openPage(path)
+		s.runActions(chromedp.EmulateViewport(750, 342))
+		s.waitUntilOnScreen("player")
+	}
+	s.runActions(chromedp.EmulateViewport(320, 568))
+	s.waitUntil("%s.checkVisibility()", selectPart("live"))
+	s.waitUntil("(%s.textContent = '1:02:03 / 1:02:10') && %s.getBoundingClientRect().right <= player.getBoundingClientRect().right",
+		selectPart("time"), selectPart("fullscreen"))
+	s.runActions(chromedp.EmulateViewport(390, 720))
+
 	// The timeline is as easy to hit as a button, and covers none.
 	s.openPage("/replay?match=recorded")
 	s.waitUntil("%[1]s.offsetHeight >= 44 && %[1]s.getBoundingClientRect().bottom <= %[2]s.getBoundingClientRect().top",

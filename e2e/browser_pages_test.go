@@ -55,6 +55,13 @@ func TestBrowserPagesWorkOnAPhoneWithTokens(t *testing.T) {
 	enterToken(token)
 	m.waitForText("state", "Live")
 
+	m.waitUntil("!document.getElementById('replay-link').hidden")
+	watchToken := testenv.Must(m.cluster.MintToken(auth.ScopeWatch, "final"))(t)
+	m.runScript("sessionStorage.setItem('tuvalo-token', %q)", watchToken)
+	m.runActions(chromedp.Reload())
+	m.waitUntil("player.state === 'playing' && document.getElementById('replay-link').hidden")
+	checkRestrictedPages(m, watchToken)
+
 	m.runScript("sessionStorage.clear()")
 	openPage("/compare#token=" + token)
 	m.waitForText("fast-metrics", " ms")
@@ -74,7 +81,8 @@ func TestBrowserPagesWorkOnAPhoneWithTokens(t *testing.T) {
 	openPage("/publish?match=" + longMatch)
 	clickElement("#start")
 	m.waitUntil("Number(document.querySelector('dd').textContent) > 15")
-	enterToken(token) // the broadcast continues
+	enterToken(token)                               // the broadcast continues
+	m.waitUntil("watch.relList.contains('opener')") // or the new tab would lack the token
 	clickElement("#finish")
 	m.waitForText("status", "every frame is saved")
 	openPage("/")

@@ -148,4 +148,6 @@ func TestBrowserPublishPageCountsUnsavedFrames(t *testing.T) {
 	tab.clickElement("finish")
 	tab.waitUntil("%s.test(document.getElementById('status').textContent)",
 		`/^final has ended\. (\d+) of \1 frames were not saved\.$/`)
+	tab.runActions(chromedp.Navigate(c.CoordinatorURLs()[0] + "/watch?match=final"))
+	tab.waitUntil("player.state === 'ended' && %s.hidden && document.getElementById('replay-link').hidden", selectPart("action"))
 }

@@ -1,10 +1,12 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/chromedp/cdproto/browser"
@@ -39,6 +41,7 @@ func TestBrowserReplayPages(t *testing.T) {
 	}{
 		{"DownloadAndLink", checkDownloadAndLink},
 		{"VP8Download", checkVP8Download},
+		{"DownloadInParts", checkDownloadInParts},
 		{"LongFile", checkLongFile},
 		{"Rewind", checkRewind},
 		{"UpcomingMatch", checkUpcomingReplay},
@@ -86,6 +89,25 @@ func checkDownloadAndLink(s *replaySite) {
 	s.waitUntil("player.currentTime === 3.5")
 	s.clickElement("document.getElementById('copy-link')")
 	s.waitUntil("window.copiedText === %q", s.url+"/replay?match=final&t=3")
+	// The click precedes the seek's picture, and the button's new label must not move its neighbor.
+	s.runScript(`const button = document.getElementById('copy-link');
+		player.seek(6);
+		await null;
+		button.click();
+		await null;
+		window.copyWidth = button.offsetWidth`)
+	s.waitUntil("copiedText.endsWith('&t=6') && document.getElementById('copy-link').textContent.startsWith('Copy')")
+	s.waitUntil("document.getElementById('copy-link').offsetWidth === copyWidth")
+	s.runScript("for (const type of ['input', 'pointercancel']) %s.dispatchEvent(new Event(type)); player.seek(1)", selectPart("position"))
+	s.waitUntil("%s.valueAsNumber === 1", selectPart("position"))
+	// Only a pause or a seek changes the address, so it still has t=1.
+	s.runScript(`player.play();
+		await new Promise((resolve) => player.addEventListener('frame', () => player.currentTime > 2 && resolve()));
+		Object.defineProperty(player, 'position', { value: player.position });
+		Object.defineProperty(player, 'state', { value: 'playing' })`)
+	s.runBeforePages("addEventListener('frame', () => { window.startSeconds ??= player.currentTime; }, true)")
+	s.runActions(chromedp.Reload())
+	s.waitUntil("window.startSeconds > 2")
 	s.runActions(chromedp.EmulateViewport(360, 740))
 	s.waitUntilOnScreen("download")
 	s.waitUntilOnScreen("player")
@@ -96,12 +118,27 @@ func checkVP8Download(s *replaySite) {
 	testenv.RequireNoError(s.t, saveEpoch(s.t, s.cluster, "vp8", video, 0).Finish(testcluster.NewContext(s.t)))
 	s.openPage("/replay?match=vp8")
 	s.clickElement("download")
-	s.requireDownload("vp8.ivf", mediatest.DecodePictures(s.t, video))
+	s.requireDownload("vp8.webm", mediatest.DecodePictures(s.t, video))
 
 	s.openPage("/v1/matches/vp8/recording.mp4")
 	s.waitUntil("document.contentType === 'text/html' && document.body.innerText.includes('VP8')")
 	s.clickElement("document.links[0]")
-	s.requireDownload("vp8.ivf", mediatest.DecodePictures(s.t, video))
+	s.requireDownload("vp8.webm", mediatest.DecodePictures(s.t, video))
+}
+
+// checkDownloadInParts continues a match with another codec, as a second browser does.
+func checkDownloadInParts(s *replaySite) {
+	continuation := mediatest.EncodePattern(s.t, 40, mediatest.TwoLayerVP8)
+	saveEpoch(s.t, s.cluster, "parts", s.video, 0).Close()
+	testenv.RequireNoError(s.t, saveEpoch(s.t, s.cluster, "parts", continuation, 0).Finish(testcluster.NewContext(s.t)))
+	baseURL := fetchReplayURLs(s.t, s.cluster, "parts")[0]
+	waitForBody(s.t, s.cluster, baseURL+"media.m3u8", func(body string) bool { return strings.HasSuffix(body, "#EXT-X-ENDLIST\n") })
+	s.openPage("/replay?match=parts")
+	s.clickElement("download")
+	for index, video := range [][]byte{s.video, continuation} {
+		s.clickElement(fmt.Sprintf("error.querySelectorAll('button')[%d]", index))
+		s.requireDownload([]string{"parts.mp4", "parts.webm"}[index], mediatest.DecodePictures(s.t, video))
+	}
 }
 
 // checkLongFile counts reads instead of time: the first byte and the index of a file must need no segment.
@@ -178,8 +215,14 @@ func checkMatchesWithoutReplay(s *replaySite) {
 			selectPart("action"))
 	}
 	testenv.RequireNoError(s.t, admin.ScheduleMatch(s.t.Context(), "cancelled", protocol.Schedule{}))
+	// This shortens the interval between the page's requests for the schedule.
+	s.runBeforePages(`const setRealTimeout = setTimeout;
+		window.setTimeout = (callback, delayMs, ...rest) => setRealTimeout(callback, delayMs > 15000 ? 200 : delayMs, ...rest)`)
 	s.openPage("/watch?match=cancelled")
 	s.waitUntil("player.state === 'scheduled' && document.getElementById('replay-link').hidden")
+	s.runActions(chromedp.KeyEvent(" "))
+	testenv.RequireNoError(s.t, admin.ScheduleMatch(s.t.Context(), "cancelled", protocol.Schedule{Title: "Postponed"}))
+	s.waitUntil("title.textContent === 'Postponed' && !player.paused")
 	testenv.RequireNoError(s.t, admin.EndMatch(s.t.Context(), "cancelled"))
 	requireNoReplay()
 	s.runActions(chromedp.KeyEvent("k"))

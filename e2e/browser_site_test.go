@@ -48,6 +48,7 @@ func TestBrowserSite(t *testing.T) {
 		{"NaturalSize", checkNaturalSize},
 		{"Properties", checkProperties},
 		{"SelfHosting", checkSelfHosting},
+		{"MoveToAnotherDocument", checkMoveToAnotherDocument},
 		{"TokenSnippet", checkTokenSnippet},
 		{"ClusterLayout", checkClusterLayout},
 		{"LiveControls", checkLiveControls},

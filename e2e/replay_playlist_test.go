@@ -65,6 +65,10 @@ func TestPlaylistsDeclareCodecsAndBitrateAndKeepTheirTargetDuration(t *testing.T
 	if actual := header.Get("Cache-Control"); actual != "public, max-age=1" {
 		t.Errorf("a live playlist has Cache-Control %q", actual)
 	}
+	_, header, short := fetchResource(t, c, baseURL+"media.m3u8", "Sec-Fetch-Dest", "video", "Sec-CH-UA", `"Chromium";v="156"`)
+	if actual := header.Get("Cache-Control"); actual != "no-store" || findPlaylistNumber(t, short, "TARGETDURATION:") != 1 {
+		t.Errorf("Chromium's own player gets Cache-Control %q and:\n%s", actual, short)
+	}
 	publisher.Close()
 	longGOPs := mediatest.EncodePattern(t, 500, replayX264Options+"-g 250 -qp 40")
 	testenv.RequireNoError(t, saveEpoch(t, c, "final", longGOPs, 0).Finish(testcluster.NewContext(t)))

@@ -145,6 +145,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [Playlists that strict players accept, and passes that end](replay-playlists.md)
 - [Declaring the formats that the frames have](export-metadata.md)
 - [Sound and B-frames in HLS and MP4](export-sound.md)
+- [Downloads from Firefox, and the player in other pages](pages-and-embedding.md)
 - [An independent check of sound and B-frames](sound-check.md)
 - [Downloads that are slow, resumed or long](replay-downloads.md)
 - [Giving replays only the remainder](replay-capacity.md)

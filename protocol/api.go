@@ -32,6 +32,8 @@ type Ticket struct {
 	State MatchState `json:"state,omitempty"`
 	// Delay is that of the MatchInfo. A viewer may wait so long for a live match's first frame.
 	Delay Milliseconds `json:"delay_ms,omitempty"`
+	// Unrecorded is that of the MatchInfo.
+	Unrecorded bool `json:"unrecorded,omitempty"`
 }
 
 // Grant answers POST /v1/matches/{match}/publish.
@@ -108,6 +110,8 @@ type MatchInfo struct {
 	Abandoned bool `json:"abandoned,omitempty"`
 	// Duration is the length of an ended match's recording, or 0 while that is unknown.
 	Duration Microseconds `json:"duration_us,omitempty"`
+	// Unrecorded marks a live or ended match without archive nodes, which has no replay.
+	Unrecorded bool `json:"unrecorded,omitempty"`
 	// Kept marks a match that retention does not delete. A deleted match is never kept.
 	Kept bool `json:"kept,omitempty"`
 	// Stale marks the last description that the server knows. The match may have changed since.

@@ -22,7 +22,7 @@ type replayCommand struct {
 	Match  string        `required:"" placeholder:"ID" help:"Match ID."`
 	From   time.Duration `placeholder:"DURATION" help:"Start at the last keyframe at or before this time in the match."`
 	To     time.Duration `placeholder:"DURATION" help:"Stop after this time in the match (default: the last saved frame)."`
-	Output string        `required:"" placeholder:"FILE" help:"File to write (.mp4, .h264 or .ivf), or - for standard output."`
+	Output string        `required:"" placeholder:"FILE" help:"File to write (.mp4, .webm, .h264 or .ivf), or - for standard output."`
 }
 
 func (c *replayCommand) Run(ctx context.Context) error {

@@ -28,7 +28,7 @@ type watchCommand struct {
 	MaxLayer int           `default:"2" enum:"0,1,2" help:"Highest temporal layer to receive. Each layer less halves the frame rate."`
 	Duration time.Duration `help:"Stop after this time. Default: at the end of the match, or on SIGINT or SIGTERM."`
 	Wait     bool          `help:"Wait for the match to start, and through interruptions. --duration then counts from the first frame."`
-	Output   string        `placeholder:"FILE" help:"Write the frames to a .mp4, .h264 or .ivf file, or - for standard output."`
+	Output   string        `placeholder:"FILE" help:"Write the frames to a .mp4, .webm, .h264 or .ivf file, or - for standard output."`
 }
 
 func (c *watchCommand) Run(ctx context.Context) error {

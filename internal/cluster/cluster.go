@@ -143,6 +143,7 @@ func (m *MatchRecord) Describe() protocol.MatchInfo {
 	if m.State == protocol.MatchEnded {
 		info.Duration = m.Duration
 	}
+	info.Unrecorded = (m.State == protocol.MatchLive || m.State == protocol.MatchEnded) && m.CheckRecorded() != nil
 	return info
 }
 

@@ -81,6 +81,7 @@ func (s *server) newPublicHandler() http.Handler {
 	for name, respond := range map[string]replayResponder{
 		"replay-ticket": writeReplayTicket, "index.m3u8": s.newPlaylistResponder(),
 		"replay": redirectToRelay, "recording": redirectToRelay, "recording.mp4": redirectToRelay,
+		"recording.webm": redirectToRelay,
 	} {
 		mux.Handle("GET /v1/matches/{match}/"+name, s.publicServer.Deprioritize(s.requireScope(s.newReplayHandler(respond), auth.ScopeReplay)))
 	}

@@ -65,7 +65,7 @@ func (i *Issuer) IssueTicket(request TicketRequest, match *snapshot.Match) (prot
 	i.mutex.Unlock()
 	ticket := protocol.Ticket{
 		Match: match.Match, Incarnation: string(match.Incarnation), Route: match.Route, Full: placement.IsFull, State: state,
-		Delay: match.Delay,
+		Delay: match.Delay, Unrecorded: match.Unrecorded,
 	}
 	for _, id := range relayIDs {
 		if relay := members[id]; HasTokenKey(relay.TokenKeys, request.Token.KeyID) {

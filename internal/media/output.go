@@ -11,11 +11,12 @@ import (
 
 	"tuvalo.example/spectator/internal/media/codec"
 	"tuvalo.example/spectator/internal/media/isobmff"
+	"tuvalo.example/spectator/internal/media/webm"
 	"tuvalo.example/spectator/internal/node/wait"
 	"tuvalo.example/spectator/protocol"
 )
 
-// MP4Extension names the only container other than that of GetFileType.
+// MP4Extension names the container of isobmff.Writer.
 const MP4Extension = ".mp4"
 
 // containersByExtension maps the extensions of video files to the usual one of their container.
@@ -24,25 +25,30 @@ var containersByExtension = map[string]string{
 	".webm": ".webm", ".mkv": ".mkv", ".ts": ".ts", ".flv": ".flv", ".avi": ".avi",
 }
 
-// ChooseContainer returns MP4Extension or the extension of GetFileType, which is also the
+// ChooseContainer returns MP4Extension, webm.Extension or the extension of GetFileType, which is also the
 // result for a fileName that names no container.
 func ChooseContainer(fileName, codecString string) (extension string, err error) {
 	extension, _, err = GetFileType(codecString)
 	if err != nil {
 		return "", err
 	}
-	requested, name := containersByExtension[strings.ToLower(filepath.Ext(fileName))], codec.FindName(codecString)
-	switch {
-	case requested == "" || requested == extension:
+	switch requested, playable := containersByExtension[strings.ToLower(filepath.Ext(fileName))], getPlayableExtension(codecString); requested {
+	case "", extension:
 		return extension, nil
-	case name == codec.VP8: // browsers and ffmpeg's own muxer refuse it in MP4
+	case playable:
+		return playable, nil
+	default:
 		return "", protocol.Errorf(protocol.CodeBadRequest,
-			"%s cannot be written as %s; use %s", name, requested, extension)
-	case requested != MP4Extension:
-		return "", protocol.Errorf(protocol.CodeBadRequest,
-			"%s cannot be written as %s; use %s or %s", name, requested, MP4Extension, extension)
+			"%s cannot be written as %s; use %s or %s", codec.FindName(codecString), requested, playable, extension)
 	}
-	return requested, nil
+}
+
+// getPlayableExtension names the container with sound that browsers play. They, and ffmpeg's own muxer, refuse VP8 in MP4.
+func getPlayableExtension(codecString string) string {
+	if codec.FindName(codecString) == codec.VP8 {
+		return webm.Extension
+	}
+	return MP4Extension
 }
 
 const (
@@ -63,7 +69,9 @@ type OutputFile struct {
 	OnWarning func(string)
 
 	file *os.File
-	// One of the two writers is set from the first keyframe on.
+	// One of the writers is set from the first keyframe on, as is extension.
+	extension               string
+	webMWriter              *webm.Writer
 	movieWriter             *isobmff.Writer
 	writer                  *Writer
 	firstConfig, lastConfig protocol.StreamConfig
@@ -130,14 +138,16 @@ func (o *OutputFile) continueFile(config protocol.StreamConfig, frame *protocol.
 		return o.movieWriter.WriteFrame(config, frame)
 	}
 	if config != o.lastConfig && o.OnWarning != nil {
-		for _, warning := range ListWriterWarnings(config) {
+		for _, warning := range ListFileWarnings(o.extension, config) {
 			if !slices.Contains(o.warnings, warning) {
 				o.warnings = append(o.warnings, warning)
 				o.OnWarning(warning)
 			}
 		}
 	}
-	o.lastConfig = config
+	if o.lastConfig = config; o.webMWriter != nil {
+		return o.webMWriter.WriteFrame(config, frame)
+	}
 	return o.writer.WriteFrame(frame)
 }
 
@@ -154,15 +164,18 @@ func CheckSameDisplay(first, config protocol.StreamConfig) error {
 			"export each part with from and to", config.Epoch)
 }
 
-func (o *OutputFile) createWriter(config protocol.StreamConfig, keyframe *protocol.Frame) error {
+func (o *OutputFile) createWriter(config protocol.StreamConfig, keyframe *protocol.Frame) (err error) {
 	o.firstConfig = config
-	extension, err := ChooseContainer(o.Path, config.Codec)
-	if extension == MP4Extension {
+	if o.extension, err = ChooseContainer(o.Path, config.Codec); err != nil {
+		return err
+	} else if o.extension == MP4Extension {
 		o.movieWriter, err = isobmff.NewWriter(config, keyframe, o.createFile)
+		return err
+	}
+	if _, err = o.createFile(); err == nil && o.extension == webm.Extension {
+		o.webMWriter, err = webm.NewWriter(o.file, config, keyframe.Timestamp, keyframe.Timestamp)
 	} else if err == nil {
-		if _, err = o.createFile(); err == nil {
-			o.writer, err = NewWriter(o.file, config)
-		}
+		o.writer, err = NewWriter(o.file, config)
 	}
 	return err
 }
@@ -181,6 +194,8 @@ func (o *OutputFile) Close() (err error) {
 	}
 	if o.movieWriter != nil {
 		err = o.movieWriter.Close()
+	} else if o.webMWriter != nil {
+		err = errors.Join(o.webMWriter.Flush(), o.webMWriter.UpdateDuration(o.file))
 	}
 	if o.file == nil || o.file == os.Stdout {
 		return err

@@ -1,12 +1,16 @@
 package media
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/at-wat/ebml-go"
+	"github.com/at-wat/ebml-go/webm"
 
 	"tuvalo.example/spectator/internal/media/isobmff"
 	"tuvalo.example/spectator/internal/testing/mediatest"
@@ -142,7 +146,8 @@ func TestOutputSaysWhatItsFormatCannotHold(t *testing.T) {
 		"in_color_matrix=bt709:in_range=pc:out_color_matrix=bt601": {Codec: "vp8", ColorSpace: protocol.ColorSpace{Matrix: "bt709", FullRange: true}},
 		"in_color_matrix=bt601:in_range=pc":                        {Codec: "vp8", ColorSpace: protocol.ColorSpace{FullRange: true}},
 		"no sound, because .h264 cannot hold any; use .mp4":        {Codec: "avc1.42c01f", Audio: mediatest.Opus.Config},
-		"no sound, because VP8":                                    {Codec: "vp8", Audio: mediatest.Opus.Config},
+		"no sound, because no file of VP8 can hold AAC":            {Codec: "vp8", Audio: mediatest.AAC.Config},
+		"no sound, because .ivf cannot hold any; use .webm":        {Codec: "vp8", Audio: mediatest.Opus.Config},
 	} {
 		var warnings []string
 		output := OutputFile{Path: filepath.Join(t.TempDir(), "final"), OnWarning: func(warning string) { warnings = append(warnings, warning) }}
@@ -158,6 +163,47 @@ func TestOutputSaysWhatItsFormatCannotHold(t *testing.T) {
 		if content := string(testenv.Must(os.ReadFile(output.Path))(t)); strings.Count(content, "picture") != 2 || strings.Contains(content, "packet") {
 			t.Errorf("the file for %+v is %q", config, content)
 		}
+	}
+}
+
+// replaceWithVP8 encodes the pictures of clip, which has no B-frames, again.
+func replaceWithVP8(t *testing.T, clip *mediatest.Clip) *mediatest.Clip {
+	content := mediatest.RunFFmpeg(t, nil, "-i "+writeOutputFile(t, placeClip(clip, 0))+" -an -c:v libvpx -g 30 -f ivf -")
+	pictures, _, err := readAllFrames(bytes.NewReader(content))
+	testenv.RequireNoError(t, err)
+	converted := mediatest.Clip{Config: clip.Config, Frames: slices.Clone(clip.Frames), Pictures: mediatest.DecodeFile(t, content)}
+	converted.Config.Codec = "vp8"
+	for index := range converted.Frames {
+		if frame := &converted.Frames[index]; frame.Kind.IsVideo() {
+			frame.Kind, frame.Payload, pictures = pictures[0].Kind, pictures[0].Payload, pictures[1:]
+		}
+	}
+	return &converted
+}
+
+func TestWebMKeepsEveryPictureAndItsSoundAcrossGapsAndEpochs(t *testing.T) {
+	clip := replaceWithVP8(t, mediatest.EncodeClip(t, 2, "-bf 0", mediatest.Opus))
+	silent := placeClip(clip, 3*time.Second)
+	silent.config.Audio = protocol.AudioConfig{}
+	silent.frames = slices.DeleteFunc(silent.frames, func(frame protocol.Frame) bool { return frame.Kind == protocol.Audio })
+	output := OutputFile{Path: filepath.Join(t.TempDir(), "output.webm")}
+	for _, epoch := range []epochFrames{placeClip(clip, 70*time.Millisecond), silent, placeClip(clip, 45_077*time.Millisecond)} {
+		for _, frame := range epoch.frames {
+			testenv.RequireNoError(t, output.WriteFrame(epoch.config, &frame))
+		}
+	}
+	surround := clip.Config
+	surround.Audio.ChannelCount = 6
+	testenv.RequireErrorContains(t, output.WriteFrame(surround, &clip.Frames[0]), "changes its format")
+	testenv.RequireNoError(t, output.Close())
+	mediatest.RequireSync(t, "-i "+output.Path, 4)
+	if actual := mediatest.DecodeInput(t, "-i "+output.Path+" -an"); !slices.Equal(actual, slices.Repeat(clip.Pictures, 3)) {
+		t.Errorf("the %d pictures differ from the source's", len(actual))
+	}
+	var file struct{ Segment webm.SegmentStream }
+	testenv.RequireNoError(t, ebml.Unmarshal(bytes.NewReader(testenv.Must(os.ReadFile(output.Path))(t)), &file))
+	if durationMillis := file.Segment.Info.Duration; durationMillis < 47_000 || durationMillis > 47_100 {
+		t.Errorf("the file declares %v ms; expected about 47,007", durationMillis)
 	}
 }
 

@@ -127,7 +127,7 @@ func TestMP4HasTheSourcePicturesAndTiming(t *testing.T) {
 
 func TestUnsuitableContainerIsRefusedBeforeTheFileChanges(t *testing.T) {
 	for _, test := range []struct{ name, codec, expected string }{
-		{"a.mp4", "vp8", "VP8 cannot be written as .mp4; use .ivf"},
+		{"a.mp4", "vp8", "VP8 cannot be written as .mp4; use .webm or .ivf"},
 		{"a.ivf", "avc1.42c01f", "use .mp4 or .h264"},
 		{"a.webm", "vp09.00.10.08", "use .mp4 or .ivf"},
 		{"a.mp4", "avc1.42c01f", "has no SPS"},

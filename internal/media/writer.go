@@ -9,6 +9,7 @@ import (
 	"github.com/Eyevinn/mp4ff/ivf"
 
 	"tuvalo.example/spectator/internal/media/codec"
+	"tuvalo.example/spectator/internal/media/webm"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -46,18 +47,20 @@ func GetFileType(codecString string) (extension, contentType string, err error) 
 // ffmpegMatrices maps the matrices of WebCodecs, other than BT.601, to their names in ffmpeg's scale filter.
 var ffmpegMatrices = map[string]string{"bt709": "bt709", "bt2020-ncl": "bt2020"}
 
-// ListWriterWarnings says what the file of a Writer loses of an epoch with config.
-func ListWriterWarnings(config protocol.StreamConfig) (warnings []string) {
-	extension, _, _ := GetFileType(config.Codec)
+// ListFileWarnings says what a file with extension, which is not MP4Extension, loses of an epoch with config.
+func ListFileWarnings(extension string, config protocol.StreamConfig) (warnings []string) {
 	isVP8 := codec.FindName(config.Codec) == codec.VP8
-	if config.HasAudio() && isVP8 {
-		warnings = append(warnings, "the file has no sound, because VP8 can only be written as .ivf, which cannot hold any")
-	} else if config.HasAudio() {
-		warnings = append(warnings, fmt.Sprintf("the file has no sound, because %s cannot hold any; use %s", extension, MP4Extension))
+	switch {
+	case !config.HasAudio() || extension == webm.Extension && config.Audio.IsOpus():
+	case isVP8 && !config.Audio.IsOpus():
+		warnings = append(warnings, "the file has no sound, because no file of VP8 can hold AAC")
+	default:
+		warnings = append(warnings, fmt.Sprintf("the file has no sound, because %s cannot hold any; use %s",
+			extension, getPlayableExtension(config.Codec)))
 	}
 	if color := config.ColorSpace; isVP8 && (color.FullRange || ffmpegMatrices[color.Matrix] != "") {
 		colorRange := map[bool]string{true: "pc", false: "tv"}[color.FullRange]
-		warnings = append(warnings, fmt.Sprintf("players will show wrong colors, because VP8 in .ivf cannot declare its color space; "+
+		warnings = append(warnings, fmt.Sprintf("players will show wrong colors, because VP8 cannot declare its color space; "+
 			"convert it with ffmpeg -vf scale=in_color_matrix=%s:in_range=%s:out_color_matrix=bt601:out_range=tv",
 			cmp.Or(ffmpegMatrices[color.Matrix], "bt601"), colorRange))
 	}

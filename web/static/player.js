@@ -59,10 +59,14 @@ export class TuvaloPlayer extends PlayerAttributes {
   #error;
   #currentTime = 0;
   #isLoadScheduled = false;
+  /** `isConnected` at the latest load. */
+  #wasConnected = false;
+  /** Removes the listeners of the document that has the element. */
+  #connection = new AbortController();
   #playbackRate = 1;
   /** The latest that the worker was sent. @type {number | undefined} */
   #audioLeadTime;
-  #audio = new PlayerAudio((isVolumeChange) => {
+  #audio = new PlayerAudio(this, (isVolumeChange) => {
     this.#sendControls();
     if (isVolumeChange) this.#emitEvent('volumechange');
   });
@@ -138,6 +142,11 @@ export class TuvaloPlayer extends PlayerAttributes {
     return this.#currentTime;
   }
 
+  /** The target of a seek that has no picture yet, and otherwise `currentTime`. */
+  get position() {
+    return this.#isSeeking ? (this.#seekTimestamp ?? 0) / SECOND : this.#currentTime;
+  }
+
   /** Moves a replay to `seconds` since the start of the match. @param {number} seconds */
   seek(seconds) {
     if (!this.hasAttribute('replay')) throw new TuvaloError('bad_request', 'seek requires the replay attribute');
@@ -164,6 +173,7 @@ export class TuvaloPlayer extends PlayerAttributes {
     this.#isLoadScheduled = true;
     queueMicrotask(() => {
       this.#isLoadScheduled = false;
+      this.#wasConnected = this.isConnected;
       this.#stopWorker();
       this.#audio.setTrack(undefined);
       this.#view.clearPicture();
@@ -182,15 +192,18 @@ export class TuvaloPlayer extends PlayerAttributes {
   }
 
   connectedCallback() {
-    document.addEventListener('visibilitychange', this.#sendControls);
-    addEventListener('pagehide', this.#disconnectUntilShown);
-    this.load();
+    const { signal } = this.#connection = new AbortController();
+    this.ownerDocument.addEventListener('visibilitychange', this.#sendControls, { signal });
+    addEventListener('pagehide', this.#disconnectUntilShown, { signal }); // the worker belongs to this module's window
+    this.#view.adoptStyleSheet();
+    if (this.#wasConnected) this.#sendControls();
+    else this.load();
   }
 
+  /** Playback continues if the element is only moved, as into a picture-in-picture window. */
   disconnectedCallback() {
-    document.removeEventListener('visibilitychange', this.#sendControls);
-    removeEventListener('pagehide', this.#disconnectUntilShown);
-    this.load();
+    this.#connection.abort();
+    queueMicrotask(() => this.isConnected || this.load());
   }
 
   /** @param {string} name @param {string | null} oldValue @param {string | null} newValue */
@@ -205,7 +218,7 @@ export class TuvaloPlayer extends PlayerAttributes {
 
   /** @param {import('./lib/messages.js').Action} action */
   #runAction(action) {
-    const seconds = { retry: this.#getPosition(), replay: getRewindSeconds(this), restart: 0, live: 0 }[action];
+    const seconds = { retry: this.position, replay: getRewindSeconds(this), restart: 0, live: 0 }[action];
     if (!this.dispatchEvent(new CustomEvent('action', { detail: { action, seconds }, cancelable: true }))) return;
     this.play();
     if (action === 'replay' || action === 'live') this.#toggleReplay();
@@ -219,11 +232,7 @@ export class TuvaloPlayer extends PlayerAttributes {
     this.#isReplayOverridden = isReplayOverridden;
   }
 
-  #getPosition() {
-    return this.#isSeeking ? (this.#seekTimestamp ?? 0) / SECOND : this.#currentTime;
-  }
-
-  #reloadAtPosition(seconds = this.#getPosition()) {
+  #reloadAtPosition(seconds = this.position) {
     const { match } = this;
     // The page may choose another match in the same task, which then starts at its beginning.
     queueMicrotask(() => {
@@ -280,7 +289,7 @@ export class TuvaloPlayer extends PlayerAttributes {
 
   #sendControls = () => {
     const audioLeadTime = this.#audioLeadTime = this.#audio.leadTime;
-    const paused = this.paused || (document.hidden && audioLeadTime === undefined);
+    const paused = this.paused || (this.ownerDocument.hidden && audioLeadTime === undefined);
     const linkKbps = Math.max(Number(this.getAttribute('simulate-kbps')) || 0, 0);
     this.#worker?.postMessage({ type: 'controls', controls: { paused, linkKbps, audioLeadTime, playbackRate: this.#playbackRate } });
     this.#updateView();
@@ -366,7 +375,7 @@ export class TuvaloPlayer extends PlayerAttributes {
   }
 
   #updateView() {
-    this.#view.update(this.#getPosition());
+    this.#view.update(this.position);
   }
 
   /** @param {PlayerState} state */

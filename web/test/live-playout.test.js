@@ -190,6 +190,19 @@ test('no picture leaves its sound on random links, through muting and pausing', 
   }
 });
 
+// The viewer's clock gains or loses 360 ms on the publisher's, as it does in an hour at 100 ppm.
+for (const driftPPM of [-1000, 1000]) {
+  test(`sound stays unbroken and with its picture through a drift of ${driftPPM} ppm`, async (t) => {
+    const [viewer, seconds] = [createViewer(t, SOUND_ON), 360];
+    const getHeader = (timestampMs) => ({ timestamp: Math.round(timestampMs * MILLISECOND * (1 + driftPPM / 1e6)) });
+    await playMatch(viewer, { seconds, getHeader });
+    const [pictures, blocks] = [viewer.pictures, viewer.blocks].map((items) => selectSeconds(items, seconds - 10));
+    checkSync({ pictures, blocks });
+    checkAtMost(listPairs(viewer.blocks).map(([first, second]) => second.timeMs - first.timeMs), 1.5 * PACKET_MS, 'interval of the sound');
+    assert.equal(viewer.pictures.length, seconds * 25);
+  });
+}
+
 test('the next epoch follows the buffered end of the previous one', async (t) => {
   const viewer = createViewer(t, SOUND_ON);
   const getDelay = (timestampMs) => timestampMs < 2000 ? 10 : Math.max(3000 - timestampMs, 10);

@@ -3,6 +3,7 @@ import { Buffer } from 'node:buffer';
 import { test } from 'node:test';
 import { TokenRefresher, resolveToken } from '../static/lib/api.js';
 import { LiveSource } from '../static/lib/live-source.js';
+import { describePlayer } from '../static/lib/messages.js';
 import { encodeMessage } from '../static/lib/protocol.js';
 import { installFakeClock } from './fake-clock.js';
 
@@ -61,11 +62,11 @@ test('a refresh that fails after the token has expired is repeated soon', async 
 });
 
 /** Starts a viewer of one relay, and opens its first socket. `sockets` has every socket that it has dialed. */
-async function connectViewer(t, options = {}) {
+async function connectViewer(t, options = {}, { ticket = {}, token = '' } = {}) {
   const clock = installFakeClock(t);
   const sockets = installSockets();
-  t.mock.method(globalThis, 'fetch', async () => Response.json({ match: 'final', relays: [{ node: 'relay-0', url: 'ws://relay' }] }));
-  const source = new LiveSource({ coordinators: ['http://coordinator'], match: 'final', ...options }, { fetchToken: async () => '' });
+  t.mock.method(globalThis, 'fetch', async () => Response.json({ match: 'final', relays: [{ node: 'relay-0', url: 'ws://relay' }], ...ticket }));
+  const source = new LiveSource({ coordinators: ['http://coordinator'], match: 'final', ...options }, { fetchToken: async () => token });
   await clock.waitUntil(() => sockets.length > 0);
   sockets[0].onopen();
   return { ...clock, sockets, source };
@@ -107,4 +108,59 @@ test('a slow link does not hide an interruption', async (t) => {
   assert.equal(source.getStatus().state, 'too_slow');
   receiveMessage({ type: 'End', last: { epoch: 1, sequence: 1 }, interrupted: true });
   assert.equal(source.getStatus().state, 'interrupted');
+});
+
+test('a slow link is not reported while the match has no new frame', async (t) => {
+  const { advanceTime, sockets, source } = await connectViewer(t);
+  const receiveMessage = (message) => sockets[0].onmessage({ data: encodeMessage(message).buffer });
+  const receiveHeartbeats = async (getSequence) => {
+    for (let index = 0; index < 40; index++, await advanceTime(100)) receiveMessage({ type: 'Heartbeat', state: 0, epoch: 1, sequence: getSequence(index) });
+    return source.getStatus().state;
+  };
+  receiveMessage({ type: 'Accept' });
+  receiveMessage({ type: 'Delivery', level: 'too_slow' });
+  assert.equal(await receiveHeartbeats((index) => index), 'too_slow');
+  assert.equal(await receiveHeartbeats(() => 40), 'waiting');
+});
+
+const createToken = (scope) => `a.${Buffer.from(JSON.stringify({ scope })).toString('base64url')}.c`;
+const describeSource = (source) => describePlayer({ ...source.getStatus(), statistics: source.getStatus(), hasAttribute: () => false });
+
+for (const [name, setup, expected] of [
+  ['without credentials', {}, 'replay'],
+  ['with the scope replay', { token: createToken('watch replay') }, 'replay'],
+  ['with the scope admin', { token: createToken('admin') }, 'replay'],
+  ['with only the scope watch', { token: createToken('watch') }, undefined],
+  ['without a recording', { ticket: { unrecorded: true } }, undefined],
+]) {
+  test(`the action of an interrupted match ${name} is ${expected}`, async (t) => {
+    const { sockets, source } = await connectViewer(t, { waits: true }, setup);
+    for (const message of [{ type: 'Accept' }, { type: 'End', last: { epoch: 1, sequence: 1 }, interrupted: true }]) {
+      sockets[0].onmessage({ data: encodeMessage(message).buffer });
+    }
+    assert.equal(describeSource(source).action, expected);
+  });
+}
+
+for (const segments of [[], [{ name: 'first' }]]) {
+  test(`a match that has ended with ${segments.length} segments has a replay only if there is one`, async (t) => {
+    const { waitUntil } = installFakeClock(t);
+    installSockets();
+    t.mock.method(globalThis, 'fetch', async (url) => {
+      const body = {
+        'final': { state: 'ended' }, 'replay-ticket': { urls: ['http://relay/'] }, 'index.json': { complete: true, configs: [], segments },
+      }[new URL(url).pathname.split('/').pop()];
+      return body ? Response.json(body) : Response.json({ code: 'match_ended', message: '' }, { status: 410 });
+    });
+    let hasFinished = false;
+    const source = new LiveSource({ coordinators: ['http://coordinator'], match: 'final' }, { fetchToken: async () => '', finish() { hasFinished = true; } });
+    await waitUntil(() => hasFinished);
+    assert.equal(source.getStatus().hasReplay, segments.length > 0);
+  });
+}
+
+test('a waiting viewer of a delayed match is not told that it has yet to start', async (t) => {
+  const { sockets, source } = await connectViewer(t, { waits: true }, { ticket: { state: 'scheduled', delay_ms: 120_000 } });
+  sockets[0].onmessage({ data: encodeMessage({ type: 'Accept' }).buffer });
+  assert.match(describeSource(source).text, /with a delay/);
 });

@@ -147,6 +147,17 @@ test('a download is limited to the saved frames only while its match is unfinish
   assert.equal(await recording.findDownloadURL(), 'http://relay/recording.mp4');
 });
 
+test('a recording has one part for each run of epochs with one format', async (t) => {
+  const index = createIndex(4, { complete: true });
+  index.configs = ['avc1.42c01f', 'avc1.64001f', 'vp8', 'vp09.00.10.08'].map((codec, second) => ({ epoch: second + 1, codec }));
+  index.segments.forEach((segment, second) => { segment.epoch = second + 1; });
+  await startReplay(t, { relay: index }).waitUntil(() => true);
+  const parts = await new RecordingClient(['http://coordinator'], 'final', async () => '').listParts();
+  assert.deepEqual(parts.map(({ name }) => name), [
+    'recording.mp4?from=0us&to=1999999us', 'recording.webm?from=2000000us&to=2999999us', 'recording.mp4?from=3000000us&to=3000000us',
+  ]);
+});
+
 test('a seek beyond a live match shows its last frame', async (t) => {
   const replay = startReplay(t, { relay: createIndex(3) });
   replay.source.seek(9 * SECOND);

@@ -196,8 +196,8 @@ func encodeAACSilence(elements []aacElement) []byte {
 	return packet.Bytes()
 }
 
-// canContinue reports whether a track of format f can hold the packets of other.
-func (f *AudioFormat) canContinue(other *AudioFormat) bool {
+// CanContinue reports whether a track of format f can hold the packets of other.
+func (f *AudioFormat) CanContinue(other *AudioFormat) bool {
 	if f.opus == nil || other.opus == nil {
 		return f.timescale == other.timescale && reflect.DeepEqual(f.aac, other.aac)
 	}
@@ -256,7 +256,7 @@ func (f *AudioFormat) convertToTicks(timestamp time.Duration) int64 {
 	return int64(timestamp/time.Second)*f.timescale + int64(fraction)
 }
 
-// convertToDuration is for a difference of less than a day.
+// convertToDuration rounds toward zero, without overflow.
 func (f *AudioFormat) convertToDuration(ticks int64) time.Duration {
-	return time.Duration(ticks) * time.Second / time.Duration(f.timescale)
+	return time.Duration(ticks/f.timescale)*time.Second + time.Duration(ticks%f.timescale)*time.Second/time.Duration(f.timescale)
 }

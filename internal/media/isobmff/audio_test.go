@@ -39,11 +39,11 @@ func TestAACTrackContinuesWithAnEquivalentDescription(t *testing.T) {
 		"\x12\x10":                 false, // 44.1 kHz
 	} {
 		other := testenv.Must(parseDescription("mp4a.40.2", description))(t)
-		if first.canContinue(other) != expected || other.canContinue(first) != expected {
-			t.Errorf("canContinue with description %x is not %v in both directions", description, expected)
+		if first.CanContinue(other) != expected || other.CanContinue(first) != expected {
+			t.Errorf("CanContinue with description %x is not %v in both directions", description, expected)
 		}
 	}
-	if opus := testenv.Must(parseDescription("opus", ""))(t); first.canContinue(opus) || opus.canContinue(first) {
-		t.Error("canContinue accepts a change between AAC and Opus")
+	if opus := testenv.Must(parseDescription("opus", ""))(t); first.CanContinue(opus) || opus.CanContinue(first) {
+		t.Error("CanContinue accepts a change between AAC and Opus")
 	}
 }

@@ -107,7 +107,7 @@ func (m *Movie) StartEpoch(config protocol.StreamConfig) error {
 	case audio == nil:
 	case m.Framing.audio == nil:
 		m.Framing.audio, m.timeline.AudioFormat = audio, audio
-	case !m.Framing.audio.canContinue(audio):
+	case !m.Framing.audio.CanContinue(audio):
 		return protocol.Errorf(protocol.CodeBadRequest,
 			"epoch %d changes the audio codec, sample rate or channels, of which an MP4 file has only one; "+
 				"export each part with from and to", config.Epoch)

@@ -14,7 +14,7 @@ import (
 
 // errVP8Movie answers recording.mp4, because browsers and ffmpeg's own muxer refuse VP8 in an MP4 file.
 var errVP8Movie = protocol.Errorf(protocol.CodeBadRequest,
-	"the match is encoded as VP8, which an MP4 file cannot hold; its recording without .mp4 is an IVF file")
+	"the match is encoded as VP8, which an MP4 file cannot hold; use recording.webm")
 
 var errorPage = template.Must(template.New("error").Parse(`<!doctype html>
 <html lang="en">
@@ -23,7 +23,7 @@ var errorPage = template.Must(template.New("error").Parse(`<!doctype html>
 <title>Download failed</title>
 <h1>This file cannot be downloaded</h1>
 <p>The reason is that {{.Message}}.</p>
-{{with .Alternative}}<p><a href="{{.}}">Download the IVF file</a>, which VLC and ffmpeg play.</p>{{end}}
+{{with .Alternative}}<p><a href="{{.}}">Download it as WebM</a>.</p>{{end}}
 `))
 
 // writeError answers a person who has followed a link with a page, and a program with JSON.
@@ -35,7 +35,7 @@ func (s *Service) writeError(w http.ResponseWriter, request *http.Request, err e
 	}
 	content := struct{ Message, Alternative string }{Message: redacted.Message}
 	if errors.Is(err, errVP8Movie) {
-		content.Alternative = "recording?" + request.URL.Query().Encode()
+		content.Alternative = "recording.webm?" + request.URL.Query().Encode()
 	}
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
 	w.Header().Set("Cache-Control", "no-store")

@@ -15,7 +15,18 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// fileWriter is the sink for one video file. checkFile must have accepted the plan.
+// fileSink writes one video file. checkFile must have accepted the plan.
+type fileSink interface {
+	sink
+	finishFile() error
+}
+
+type fileType struct {
+	extension, contentType string
+	newSink                func(output io.Writer) fileSink
+}
+
+// fileWriter is the fileSink for Annex B and IVF.
 type fileWriter struct {
 	output io.Writer
 	writer *media.Writer
@@ -34,6 +45,8 @@ func (f *fileWriter) writeFrame(frame *protocol.Frame) error { return f.writer.W
 
 // writeGap writes nothing: the file continues with the next decodable frame.
 func (*fileWriter) writeGap(protocol.ReplayGap) error { return nil }
+
+func (*fileWriter) finishFile() error { return nil }
 
 func checkSameCodec(codec string, config protocol.StreamConfig) error {
 	if config.Codec == codec {
@@ -56,12 +69,9 @@ func (p *plan) checkFile() (codec string, err error) {
 	if err := cmp.Or(p.quorumError, lossError); err != nil && p.requested == (interval{to: unbounded}) {
 		return "", err
 	}
-	for _, epoch := range p.epochs[p.firstIndex:] {
-		if epoch.start > p.requested.to {
-			break
-		}
-		codec = cmp.Or(codec, epoch.Descriptor.Config.Codec)
-		if err := checkSameCodec(codec, epoch.Descriptor.Config); err != nil {
+	for _, config := range p.listRequestedConfigs() {
+		codec = cmp.Or(codec, config.Codec)
+		if err := checkSameCodec(codec, config); err != nil {
 			return "", err
 		}
 	}
@@ -73,18 +83,26 @@ func (p *plan) checkFile() (codec string, err error) {
 	return codec, nil
 }
 
-// listFileWarnings says what the plan's file cannot hold.
-func (p *plan) listFileWarnings() (warnings []string) {
+// listRequestedConfigs returns those of the epochs in the requested range.
+func (p *plan) listRequestedConfigs() (configs []protocol.StreamConfig) {
 	for _, epoch := range p.epochs[p.firstIndex:] {
-		if epoch.start <= p.requested.to {
-			warnings = append(warnings, media.ListWriterWarnings(epoch.Descriptor.Config)...)
+		if epoch.start > p.requested.to {
+			break
 		}
+		configs = append(configs, epoch.Descriptor.Config)
+	}
+	return configs
+}
+
+// listFileWarnings says what the plan's file with extension cannot hold.
+func (p *plan) listFileWarnings(extension string) (warnings []string) {
+	for _, config := range p.listRequestedConfigs() {
+		warnings = append(warnings, media.ListFileWarnings(extension, config)...)
 	}
 	slices.Sort(warnings)
 	return slices.Compact(warnings)
 }
 
-// writeFile aborts the response after a failure that it could not foresee.
 func (e *exchange) writeFile(ctx context.Context, w http.ResponseWriter, planned *plan) error {
 	codec, err := planned.checkFile()
 	if err != nil {
@@ -94,21 +112,35 @@ func (e *exchange) writeFile(ctx context.Context, w http.ResponseWriter, planned
 	if err != nil {
 		return protocol.Errorf(protocol.CodeBadRequest, "%v", err)
 	}
+	return e.streamFile(ctx, w, planned, fileType{extension, contentType, func(output io.Writer) fileSink {
+		return &fileWriter{output: output}
+	}})
+}
+
+// streamFile aborts the response after a failure that it could not foresee.
+func (e *exchange) streamFile(ctx context.Context, w http.ResponseWriter, planned *plan, file fileType) error {
+	writeContent := func(output io.Writer) error {
+		content := file.newSink(output)
+		if err := planned.streamEpochs(ctx, content); err != nil {
+			return err
+		}
+		return content.finishFile()
+	}
 	if !e.request.ProtoAtLeast(1, 1) {
 		// Without chunks, only the length tells a proxy that a body was cut short. That costs a second read.
 		var size byteCounter
-		if err := planned.streamEpochs(ctx, &fileWriter{output: &size}); err != nil {
+		if err := writeContent(&size); err != nil {
 			return err
 		}
 		w.Header().Set("Content-Length", strconv.FormatInt(int64(size), 10))
 	}
-	w.Header().Set("Content-Type", contentType)
-	for _, warning := range planned.listFileWarnings() {
+	w.Header().Set("Content-Type", file.contentType)
+	for _, warning := range planned.listFileWarnings(file.extension) {
 		w.Header().Add(protocol.WarningHeader, warning)
 	}
-	setFileName(w, planned.info.Match+extension)
+	setFileName(w, planned.info.Match+file.extension)
 	output := bufio.NewWriterSize(w, outputBufferSize)
-	if err := planned.streamEpochs(ctx, &fileWriter{output: output}); err != nil {
+	if err := writeContent(output); err != nil {
 		e.service.abortResponse(ctx, planned.info.Match, err)
 	}
 	_ = output.Flush() // fails only if the client has disconnected

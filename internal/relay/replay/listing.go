@@ -132,16 +132,15 @@ func newIndexDocument(index *protocol.RecordingIndex) *document {
 	return newDocument(encoded)
 }
 
-func (e *exchange) writeDocument(contentType string, content *document, isFinal bool) {
+func (e *exchange) writeDocument(contentType string, content *document) {
 	const minCompressedSize = 16 << 10
 	body, header := content.plain, e.writer.Header()
 	if len(body) >= minCompressedSize && strings.Contains(e.request.Header.Get("Accept-Encoding"), "gzip") {
 		body = content.getCompressed()
 		header.Set("Content-Encoding", "gzip")
 	}
-	header.Set("Vary", "Accept-Encoding")
+	header.Add("Vary", "Accept-Encoding")
 	header.Set("Content-Type", contentType)
-	e.setCacheLifetime(isFinal)
 	e.writeBody(body)
 }
 
@@ -177,7 +176,8 @@ func (e *exchange) serveIndex() error {
 	}
 	after := e.request.URL.Query().Get("after")
 	if after == "" {
-		e.writeDocument("application/json", view.getIndex(), view.index.Complete)
+		e.setCacheLifetime(view.index.Complete)
+		e.writeDocument("application/json", view.getIndex())
 		return nil
 	}
 	id, err := parseSegmentName(after)
@@ -190,7 +190,8 @@ func (e *exchange) serveIndex() error {
 		position++
 	}
 	index.Segments = index.Segments[position:]
-	e.writeDocument("application/json", newIndexDocument(&index), index.Complete)
+	e.setCacheLifetime(index.Complete)
+	e.writeDocument("application/json", newIndexDocument(&index))
 	return nil
 }
 

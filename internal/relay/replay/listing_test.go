@@ -69,7 +69,7 @@ func loseQuorum(p *plan)     { p.quorumError = newPublicError("no quorum") }
 
 // splitPlaylist returns the target duration, and all other lines.
 func splitPlaylist(t *testing.T, l *listing) (targetDuration time.Duration, entries string) {
-	header, remainder, _ := strings.Cut(string(l.getPlaylist().plain), "#EXT-X-TARGETDURATION:")
+	header, remainder, _ := strings.Cut(string(l.playlists[playlistKey{}]().plain), "#EXT-X-TARGETDURATION:")
 	seconds, entries, _ := strings.Cut(remainder, "\n")
 	return testenv.Must(time.ParseDuration(seconds + "s"))(t), header + entries
 }

@@ -103,9 +103,10 @@ func findShift(segments []protocol.Segment) (shift time.Duration) {
 
 // formatPlaylist returns the media playlist of RFC 8216. Lost frames are a segment like any
 // other, without EXT-X-GAP, so that a player reports them instead of skipping them.
-func formatPlaylist(tracks playlistTracks, segments []protocol.Segment, isComplete bool) []byte {
-	playlist := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:%d\n#EXT-X-PLAYLIST-TYPE:EVENT\n",
-		hls.TargetDuration/time.Second)
+func formatPlaylist(tracks playlistTracks, segments []protocol.Segment, target time.Duration, isComplete bool) []byte {
+	// Without EXT-X-MEDIA-SEQUENCE, whose default is 0 anyway, Chromium takes a live playlist for a finished one.
+	playlist := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:0\n#EXT-X-PLAYLIST-TYPE:EVENT\n",
+		target/time.Second)
 	var initializedEpoch uint32
 	var previous protocol.Segment
 	var shift time.Duration
@@ -134,34 +135,65 @@ func formatPlaylist(tracks playlistTracks, segments []protocol.Segment, isComple
 	return playlist
 }
 
-// playlists holds the media playlists of a listing, and formats each at its first request.
-type playlists struct {
-	getPlaylist func() *document
-	// getAudioPlaylist is nil without an epoch that has audio.
-	getAudioPlaylist func() *document
-}
+// playlistKey selects one of a listing's media playlists.
+type playlistKey struct{ addsAudio, hasShortTarget bool }
 
-func newPlaylists(configs []protocol.StreamConfig, segments []protocol.Segment, isComplete bool) (lists playlists) {
-	deferFormatting := func(tracks playlistTracks) func() *document {
-		return sync.OnceValue(func() *document { return newDocument(formatPlaylist(tracks, segments, isComplete)) })
-	}
-	lists.getPlaylist = deferFormatting(chooseTracks(configs, false))
-	if tracks := chooseTracks(configs, true); tracks.audioEpoch != 0 {
-		lists.getAudioPlaylist = deferFormatting(tracks)
+// playlists holds the media playlists of a listing, and formats each at its first request.
+// It has those with addsAudio only if an epoch has audio.
+type playlists map[playlistKey]func() *document
+
+func newPlaylists(configs []protocol.StreamConfig, segments []protocol.Segment, isComplete bool) playlists {
+	lists := playlists{}
+	for _, key := range []playlistKey{{false, false}, {false, true}, {true, false}, {true, true}} {
+		tracks := chooseTracks(configs, key.addsAudio)
+		if key.addsAudio && tracks.audioEpoch == 0 {
+			continue
+		}
+		lists[key] = sync.OnceValue(func() *document {
+			target := hls.TargetDuration
+			if key.hasShortTarget {
+				target = findShortestTarget(segments)
+			}
+			return newDocument(formatPlaylist(tracks, segments, target, isComplete))
+		})
 	}
 	return lists
 }
 
+// findShortestTarget returns the lowest target duration that holds segments.
+func findShortestTarget(segments []protocol.Segment) time.Duration {
+	target := time.Second
+	for _, segment := range segments {
+		target = max(target, (segment.End - segment.Start + segment.ReorderDelay).Duration().Round(time.Second))
+	}
+	return min(target, hls.TargetDuration)
+}
+
 // writePlaylist writes the playlist that the request selects.
+//
+// Chromium's own player reloads a live playlist once per target duration, and then plays only its last three
+// segments. It alone gets a target that follows the segments, although RFC 8216 forbids a change of the target.
 func (e *exchange) writePlaylist(view *snapshot) error {
-	getPlaylist := view.getPlaylist
-	if e.request.URL.Query().Get(hls.AudioParameter) == "true" {
-		if view.getAudioPlaylist != nil {
-			getPlaylist = view.getAudioPlaylist
-		} else if !view.index.Complete {
+	header, isComplete := e.request.Header, view.index.Complete
+	key := playlistKey{
+		addsAudio:      e.request.URL.Query().Get(hls.AudioParameter) == "true",
+		hasShortTarget: !isComplete && header.Get(destinationHeader) == "video" && header.Get(chromiumHeader) != "",
+	}
+	if view.playlists[key] == nil {
+		if !isComplete {
 			return newPublicError("match %s has no saved epoch with audio yet", e.match)
 		}
+		key.addsAudio = false
 	}
-	e.writeDocument(protocol.PlaylistContentType, getPlaylist(), view.index.Complete)
+	if !isComplete {
+		e.writer.Header().Add("Vary", destinationHeader)
+	}
+	if e.setCacheLifetime(isComplete); key.hasShortTarget {
+		e.writer.Header().Set("Cache-Control", "no-store")
+	}
+	e.writeDocument(protocol.PlaylistContentType, view.playlists[key]())
 	return nil
 }
+
+// chromiumHeader is sent by no other browser engine.
+const chromiumHeader = "Sec-CH-UA"

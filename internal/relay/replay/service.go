@@ -143,6 +143,8 @@ func (s *Service) serveRequest(w http.ResponseWriter, request *http.Request) err
 		return s.runDownload(func() error { return e.serveStream(e.writeMessages) })
 	case "recording":
 		return s.runDownload(func() error { return e.serveStream(e.writeFile) })
+	case "recording.webm":
+		return s.runDownload(func() error { return e.serveStream(e.writeWebM) })
 	case "recording.mp4":
 		return s.runDownload(e.serveMovie)
 	}

@@ -46,6 +46,12 @@ export function parseClaims(token) {
   }
 }
 
+/** Whether `token` may permit a replay. That of a cluster without credentials is empty. @param {string} token */
+export function hasReplayScope(token) {
+  const scope = parseClaims(token)?.scope;
+  return typeof scope !== 'string' || scope.split(' ').some((name) => name === 'replay' || name === 'admin');
+}
+
 /**
  * A function that throws, hangs or returns an error page causes a retryable error.
  * @param {TokenSource | undefined} source @param {string} match
@@ -219,11 +225,12 @@ export class CoordinatorClient {
   }
 
   /**
-   * Returns the state of `match`, or undefined if that is unknown. It explains why a match has no video.
-   * @param {string} match @param {string} token @returns {Promise<string | undefined>}
+   * Returns the description of `match`, or undefined if that is unknown. It explains why a match has no video.
+   * @param {string} match @param {string} token
+   * @returns {Promise<{state: string, duration_us?: number, unrecorded?: boolean} | undefined>}
    */
-  fetchMatchState(match, token) {
-    return this.fetchJSON('GET', getMatchPath(match), token).then(({ state }) => state, () => undefined);
+  fetchMatchInfo(match, token) {
+    return this.fetchJSON('GET', getMatchPath(match), token).catch(() => undefined);
   }
 }
 

@@ -30,8 +30,8 @@ export class AudioOutput {
   #pageDelay = new SlidingMaximum();
   #lifetime = new AbortController();
 
-  /** @param {number} sampleRate @param {number} volume @param {() => void} handleStateChange */
-  constructor(sampleRate, volume, handleStateChange) {
+  /** @param {number} sampleRate @param {number} volume @param {HTMLElement} player @param {() => void} handleStateChange */
+  constructor(sampleRate, volume, player, handleStateChange) {
     this.sampleRate = sampleRate;
     // At any other rate, the browser would resample each block by itself, with a click between two.
     this.#context = new AudioContext({ sampleRate });
@@ -43,7 +43,7 @@ export class AudioOutput {
       this.discardBlocks();
       handleStateChange();
     }, { signal: this.#lifetime.signal });
-    resumeOnGesture(this.#context, this.#lifetime.signal);
+    resumeOnGesture(this.#context, this.#lifetime.signal, player);
   }
 
   /** How long before its time a block must be decoded. Undefined while the browser does not let the context run. */

@@ -1,10 +1,11 @@
-import { CoordinatorClient, TokenRefresher, getMatchPath } from './api.js';
+import { CoordinatorClient, TokenRefresher, getMatchPath, hasReplayScope } from './api.js';
 import { readClock } from './clock.js';
 import { Driver } from './driver.js';
 import { SimulatedLink } from './link.js';
 import { LivePlayout } from './live-playout.js';
 import { MAX_PICTURE_GAP } from './playback-monitor.js';
 import { FrameAssembler, FrameKind, MAX_FRAME_AGE, SECOND, isVideo, toTuvaloError } from './protocol.js';
+import { RecordingClient } from './recording.js';
 import { Subscription } from './subscription.js';
 import { parseEvent } from './timed-event.js';
 
@@ -48,6 +49,11 @@ export class LiveSource {
   #waitState;
   /** @type {string | undefined} */
   #matchState;
+  #isRecorded = true;
+  /** The relay's newest frame in its latest Heartbeat, and when that last changed or a chunk arrived. */
+  #progress = { epoch: 0, sequence: 0, time: readClock() };
+  /** The relay's heartbeats show that the match has had no new frame for MAX_PICTURE_GAP. */
+  #isMatchStalled = false;
   #pictureAt = -Infinity;
   /** When the level was last `too_slow`, unless a connection has had another level since. */
   #tooSlowAt = -Infinity;
@@ -97,7 +103,8 @@ export class LiveSource {
       detail: this.#subscription.isConnected ? '' : this.#ticketError || this.#subscription.lastError,
       relay: this.#relay, relayURLs: this.#relayURLs, level: this.#subscription.level, connectionCount: this.#connectionCount,
       codec: this.#config?.codec ?? '', decoderErrorCount: this.#playout.videoDecoder.errorCount, matchState: this.#matchState,
-      audio: this.#playout.audioDecoder.status,
+      audio: this.#playout.audioDecoder.status, isDelayed: this.#isDelayed,
+      hasReplay: this.#isRecorded && hasReplayScope(this.#tokens.token),
     };
   }
 
@@ -106,10 +113,7 @@ export class LiveSource {
     if (this.#paused) return 'paused';
     if (this.#waitState === 'not_found') return 'not_found';
     if (this.#subscription.isFull && now - this.#pictureAt > RECONNECTING_DELAY) return 'full';
-    if (this.#subscription.level === 'too_slow') this.#tooSlowAt = now;
-    else if (this.#subscription.isConnected) this.#tooSlowAt = -Infinity;
-    // Only pictures end that level, and a match with a wait state has none.
-    if (!this.#waitState && now - this.#tooSlowAt < TOO_SLOW_HOLD_TIME) return 'too_slow';
+    if (this.#isLinkTooSlow(now)) return 'too_slow';
     if (!this.#subscription.isConnected && now - this.#pictureAt > RECONNECTING_DELAY) {
       if (this.#connectionCount > 0) return 'reconnecting';
       return (this.#ticketError || this.#subscription.lastError) && now - this.#startedAt > MAX_PICTURE_GAP ? 'unreachable' : 'connecting';
@@ -118,6 +122,14 @@ export class LiveSource {
     if (now - this.#pictureAt < MAX_PICTURE_GAP) return 'playing';
     if (now - this.#startedAt < MAX_PICTURE_GAP) return 'connecting';
     return this.#isDelayed && !this.#config ? 'delayed' : 'waiting';
+  }
+
+  /** @param {number} now */
+  #isLinkTooSlow(now) {
+    if (this.#subscription.level === 'too_slow') this.#tooSlowAt = now;
+    else if (this.#subscription.isConnected) this.#tooSlowAt = -Infinity;
+    // Only pictures end that level, and a match that is stalled or has a wait state has none.
+    return !this.#waitState && !this.#isMatchStalled && now - this.#tooSlowAt < TOO_SLOW_HOLD_TIME;
   }
 
   /** @param {'not_found' | 'scheduled' | 'interrupted' | undefined} state */
@@ -164,6 +176,7 @@ export class LiveSource {
     this.#isTokenNew = false;
     this.#setWaitState(ticket.state);
     this.#isDelayed = ticket.delay_ms > 0;
+    this.#isRecorded = !ticket.unrecorded;
     this.#relayURLs = ticket.relays.map((/** @type {Endpoint} */ { url }) => url);
   }
 
@@ -185,6 +198,8 @@ export class LiveSource {
     if (config?.epoch !== chunk.epoch) throw new Error(`chunk of epoch ${chunk.epoch} precedes its StreamConfig`);
     const frame = this.#assembler.addChunk(chunk);
     this.#setWaitState(undefined);
+    this.#progress.time = readClock();
+    this.#isMatchStalled = false;
     this.#output.countBytes(chunk.data.length);
     if (frame && !isVideo(frame.kind)) {
       markConsumed(readClock());
@@ -211,8 +226,15 @@ export class LiveSource {
   /** @param {Message} message */
   #handleControl({ type, ...fields }) {
     if (type === 'JoinAnswer') this.#recordTicket(fields.ticket);
+    if (type === 'Heartbeat') this.#recordNewestFrame(fields.epoch, fields.sequence);
     if (type === 'StreamConfig') this.#config = /** @type {StreamConfig} */ (fields);
     if (type === 'End' && fields.interrupted && this.#options.waits) this.#setWaitState('interrupted');
+  }
+
+  /** @param {number} epoch @param {number} sequence */
+  #recordNewestFrame(epoch, sequence) {
+    if (epoch !== this.#progress.epoch || sequence !== this.#progress.sequence) this.#progress = { epoch, sequence, time: readClock() };
+    this.#isMatchStalled = readClock() - this.#progress.time > MAX_PICTURE_GAP;
   }
 
   /** @param {VideoFrame} picture @param {FrameHeader} header */
@@ -230,9 +252,19 @@ export class LiveSource {
     const failure = error?.code === 'match_ended' ? undefined : error;
     // A match that ends while it plays cannot have been deleted, so its audience sends coordinators nothing.
     const wasPlaying = this.#config && !this.#waitState;
-    if (failure ? failure.code === 'unknown_match' : !wasPlaying) {
-      this.#matchState = await this.#coordinators.fetchMatchState(this.#options.match, this.#tokens.token);
-    }
+    if (failure ? failure.code === 'unknown_match' : !wasPlaying) await this.#fetchOutcome();
     this.#output.finish(failure);
+  }
+
+  /** Finds out why the match has no video, and whether it has a recording. */
+  async #fetchOutcome() {
+    const { coordinators, match, site } = this.#options;
+    const info = await this.#coordinators.fetchMatchInfo(match, this.#tokens.token);
+    this.#matchState = info?.state;
+    this.#isRecorded &&= !info?.unrecorded && info?.state !== 'deleted';
+    if (info?.state !== 'ended' || info.duration_us || !this.getStatus().hasReplay) return;
+    // The duration is absent for a match without a frame, but also shortly after any end.
+    const recording = new RecordingClient(coordinators, match, async () => this.#tokens.token, site);
+    this.#isRecorded = await recording.fetchIndex({}).then(({ complete, segments }) => !complete || segments.length > 0, () => true);
   }
 }

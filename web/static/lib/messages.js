@@ -31,6 +31,9 @@ const REPLAY_STATE_MESSAGES = {
   ended: { text: 'The replay has ended.', action: 'restart' },
 };
 
+/** A waiting viewer of a delayed match learns of its start only with the first picture. */
+const DELAYED_START_MESSAGE = { text: 'This match is shown with a delay. Video starts by itself, some time after the match does.' };
+
 /**
  * These replace the message of a player that has stopped, by the state of its match.
  * @type {Record<string, SpectatorMessage | undefined>}
@@ -53,18 +56,21 @@ const ERROR_MESSAGES = {
   overloaded: { text: 'The service is busy. Wait a moment.', action: 'retry' },
   unsupported_browser: { text: 'Video needs an https address and a current version of Chrome, Edge, Firefox or Safari.' },
   unsupported_codec: { text: 'This browser does not support the video format of this match. Try another browser.' },
+  worker_failed: { text: 'This page does not allow the player to run. Tell its owner.' },
   encoder_active: { text: 'This match is already being published. Stop that broadcast, or choose another ID.' },
   encoder_replaced: { text: 'An operator has ended this match, or another broadcast has taken it over.' },
   encode_failed: { text: 'This browser could not encode the video. Try again, or use another browser.' },
 };
 
-/** Returns what `player` shows now. @param {import('../player.js').TuvaloPlayer} player */
+/** Returns what `player` shows now. @param {import('../player.js').TuvaloPlayer} player @returns {SpectatorMessage | undefined} */
 export function describePlayer(player) {
   const { error, state, statistics } = player;
   const hasStopped = state === 'ended' || error?.code === 'unknown_match';
   const cause = hasStopped ? MATCH_STATE_MESSAGES[statistics?.matchState ?? ''] : undefined;
   if (cause) return cause;
-  return error ? describeError(error) : describeState(state, player.hasAttribute('replay'));
+  if (state === 'scheduled' && statistics?.isDelayed) return DELAYED_START_MESSAGE;
+  const message = error ? describeError(error) : describeState(state, player.hasAttribute('replay'));
+  return message?.action === 'replay' && statistics?.hasReplay === false ? { text: message.text } : message;
 }
 
 /** @param {import('./player-types.js').PlayerState} state @param {boolean} isReplay */

@@ -13,10 +13,15 @@ export class PlayerAudio {
   #output;
   /** The browser has refused a context with this sample rate. */
   #refusedSampleRate = 0;
+  #player;
   #handleChange;
 
-  /** @param {(isVolumeChange: boolean) => void} handleChange follows a change of the state, the lead time or a setting. */
-  constructor(handleChange) {
+  /**
+   * @param {HTMLElement} player
+   * @param {(isVolumeChange: boolean) => void} handleChange follows a change of the state, the lead time or a setting.
+   */
+  constructor(player, handleChange) {
+    this.#player = player;
     this.#handleChange = handleChange;
   }
 
@@ -78,7 +83,7 @@ export class PlayerAudio {
     this.#output = undefined;
     if (!sampleRate) return;
     try {
-      this.#output = new AudioOutput(sampleRate, this.#volume, () => this.#handleChange(false));
+      this.#output = new AudioOutput(sampleRate, this.#volume, this.#player, () => this.#handleChange(false));
     } catch {
       this.#refusedSampleRate = sampleRate;
     }

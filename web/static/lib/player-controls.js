@@ -11,6 +11,8 @@ import { VolumeControls } from './volume-controls.js';
 /** @type {Record<string, number>} */
 const SEEK_SECONDS_BY_KEY = { arrowleft: -5, arrowright: 5, j: -10, l: 10, home: -Infinity, end: Infinity };
 const INACTIVITY_TIMEOUT_MS = 3000;
+/** A pause in these states would hide the explanation, and cancel the automatic start. */
+const UNPAUSABLE_STATES = ['not_found', 'scheduled', 'delayed', 'interrupted', 'full', 'unreachable'];
 
 /** The control bar, keys and pointer gestures of a player with the `controls` attribute. */
 export class PlayerControls {
@@ -48,8 +50,10 @@ export class PlayerControls {
       this.#isDragging = true;
       this.#markActive();
     };
-    // A drag that ends where it began has no change event.
-    this.#slider.onpointerup = this.#slider.onblur = () => setTimeout(() => { this.#isDragging = false; });
+    // A drag that is cancelled, or that ends where it began, has no change event.
+    for (const type of ['pointerup', 'pointercancel', 'touchcancel', 'blur']) {
+      this.#slider.addEventListener(type, () => setTimeout(() => { this.#isDragging = false; }));
+    }
     this.#slider.onchange = () => {
       this.#isDragging = false;
       this.#seekTo(this.#slider.valueAsNumber);
@@ -76,7 +80,7 @@ export class PlayerControls {
     this.#bar.classList.toggle('inactive', performance.now() > this.#activeAtMs + INACTIVITY_TIMEOUT_MS);
     setIcon(this.#playButton, player.paused || ['ended', 'error'].includes(player.state) ? 'Play' : 'Pause');
     this.#volume.update();
-    this.#fullscreenButton.hidden = !document.fullscreenEnabled;
+    this.#fullscreenButton.hidden = !player.ownerDocument.fullscreenEnabled;
     setIcon(this.#fullscreenButton, this.#isFullscreen() ? 'Exit full screen' : 'Full screen');
     const isReplay = player.hasAttribute('replay');
     this.#timeline.hidden = !isReplay;
@@ -112,7 +116,7 @@ export class PlayerControls {
   #listenForClicks() {
     const player = this.#player;
     const isOnPicture = (/** @type {Event} */ { target }) =>
-      !this.#bar.hidden && target instanceof Element && target.matches('canvas, [part=message], [part=text]');
+      !this.#bar.hidden && /** @type {Element} */ (target).matches('canvas, [part=message], [part=text]');
     let wasPausedBeforeClicks = false;
     this.#frame.onclick = (event) => {
       if (event.detail < 2) wasPausedBeforeClicks = player.paused;
@@ -139,7 +143,7 @@ export class PlayerControls {
     if (this.#bar.hidden || event.ctrlKey || event.metaKey || event.altKey) return;
     if (this.#volume.handleKey(event)) return;
     const key = event.key.toLowerCase();
-    const isPlaybackKey = key === 'k' || (key === ' ' && !(event.target instanceof HTMLButtonElement));
+    const isPlaybackKey = key === 'k' || (key === ' ' && !(/** @type {Element} */ (event.target)).matches('button'));
     const targetSeconds = this.#getSeekTarget(key);
     if (targetSeconds !== undefined) this.#seekTo(targetSeconds);
     else if (!isPlaybackKey && key !== 'f') return;
@@ -167,16 +171,17 @@ export class PlayerControls {
     const player = this.#player;
     const action = describePlayer(player)?.action;
     if (player.error) this.#runAction('retry');
-    else if (player.state !== 'ended') player.toggleAttribute('paused');
+    else if (player.state !== 'ended') player.paused = !player.paused && !UNPAUSABLE_STATES.includes(player.state);
     else if (action) this.#runAction(action);
   }
 
   #isFullscreen() {
-    return document.fullscreenEnabled && this.#player.matches(':fullscreen');
+    return this.#player.ownerDocument.fullscreenEnabled && this.#player.matches(':fullscreen');
   }
 
   #toggleFullscreen() {
-    if (this.#isFullscreen()) document.exitFullscreen();
-    else if (document.fullscreenEnabled) this.#player.requestFullscreen();
+    const { ownerDocument } = this.#player;
+    if (this.#isFullscreen()) ownerDocument.exitFullscreen();
+    else if (ownerDocument.fullscreenEnabled) this.#player.requestFullscreen();
   }
 }

@@ -45,17 +45,12 @@ export const PLAYER_STYLE = `
   [part~=gap] { position: absolute; height: 100%; min-width: 4px; border-radius: 2px; background: #ffc857; }
   [part~=lost] { background: #ff7a88; }
   @container (max-width: 620px) {
-    [part=controls]:has([part=timeline]:not([hidden])) { display: grid; grid-template-columns: 44px auto minmax(0, 1fr) auto auto; row-gap: 0;
-      padding-top: 4px; }
-    [part=time] { grid-area: 1 / 1 / 2 / 3; }
-    [part=time]:has(+ :not([hidden])) { margin-left: 12px; }
-    [part=timeline] { grid-area: 1 / 3 / 2 / 6; }
-    [part=play], [part=mute], [part=volume], [part=live], [part=fullscreen] { grid-row: 2; justify-self: start; }
-    [part=play] { grid-column: 1; }
-    [part=mute] { grid-column: 2; }
-    [part=volume] { grid-column: 3; }
-    [part=live] { grid-column: 4; }
-    [part=fullscreen] { grid-column: 5; }
+    [part=controls]:has([part=timeline]:not([hidden])) { flex-wrap: wrap; row-gap: 0; padding-top: 4px; }
+    [part=controls]:has([part=timeline]:not([hidden]))::before { content: ""; order: -1; flex-basis: 100%; }
+    [part=controls]:has([part=timeline]:not([hidden]))::after { content: ""; flex: 1; }
+    [part=time]:has(+ :not([hidden])) { order: -2; margin-left: 12px; }
+    [part=timeline] { order: -2; }
+    [part=live], [part=fullscreen] { order: 1; }
     [part=message]:has(~ :not([hidden]) > [part=timeline]:not([hidden])) { padding-bottom: 72px; }
   }
   @container (max-width: 440px) { [part=volume] { display: none; } }`;

@@ -25,6 +25,8 @@
  * @property {string} [level] Live only: the delivery level of docs/fanout.md.
  * @property {number} [connectionCount] Live only.
  * @property {string[]} [relayURLs] Live only: the relays of the latest ticket.
+ * @property {boolean} [isDelayed] Live only: the match has a spectator delay.
+ * @property {boolean} [hasReplay] Live only: false if the match has no recording, or the token lacks the scope for it.
  * @property {number} [startSeconds] Replay only: the first stored timestamp.
  * @property {number} [endSeconds] Replay only: the last stored timestamp.
  * @property {ReplayGap[]} [gaps] Replay only: the times without frames, in order.

@@ -36,11 +36,6 @@ export class PlayerView {
   constructor(player, runAction) {
     this.#player = player;
     const root = player.attachShadow({ mode: 'open', delegatesFocus: true });
-    if (root.adoptedStyleSheets) {
-      const sheet = new CSSStyleSheet();
-      sheet.replaceSync(PLAYER_STYLE);
-      root.adoptedStyleSheets = [sheet];
-    }
     const actionSlot = Object.assign(document.createElement('slot'), { name: 'action' });
     actionSlot.append(this.#actionButton);
     this.#overlay.append(this.#text, actionSlot);
@@ -53,6 +48,15 @@ export class PlayerView {
       if (action) runAction(action);
     };
     this.update(0);
+  }
+
+  /** A constructed style sheet belongs to one document, and is removed when the element moves to another. */
+  adoptStyleSheet() {
+    const { shadowRoot, ownerDocument: { defaultView } } = this.#player;
+    if (!defaultView || shadowRoot?.adoptedStyleSheets?.length !== 0) return;
+    const sheet = new defaultView.CSSStyleSheet();
+    sheet.replaceSync(PLAYER_STYLE);
+    shadowRoot.adoptedStyleSheets = [sheet];
   }
 
   /** @param {VideoFrame} picture @param {import('./protocol.js').Display} [display] */

@@ -1,9 +1,25 @@
 // Fetches a match's index and segments from relays, and moves to another relay when one fails.
 
 import { CoordinatorClient, getMatchPath, readBody, readJSON } from './api.js';
-import { TuvaloError, toTuvaloError } from './protocol.js';
+import { SECOND, TuvaloError, toTuvaloError } from './protocol.js';
 
-/** @import {RecordingIndex} from './replay-timeline.js' */
+/**
+ * @import {RecordingIndex} from './replay-timeline.js'
+ * @import {StreamConfig} from './protocol.js'
+ *
+ * @typedef {{name: string, startSeconds: number, endSeconds: number}} RecordingPart `name` is that of its file below a signed URL.
+ */
+
+/** An MP4 file cannot hold VP8. @param {StreamConfig | undefined} config @param {{from?: number, to?: number}} range */
+function formatFileName(config, range) {
+  const query = Object.entries(range).filter(([, time]) => time !== undefined).map(([name, time]) => `${name}=${time}us`).join('&');
+  return (config?.codec === 'vp8' ? 'recording.webm' : 'recording.mp4') + (query && `?${query}`);
+}
+
+/** Returns a text that is equal for epochs that certainly fit into one file. @param {StreamConfig} config */
+function describeFileFormat({ codec, color_space: colorSpace, display, audio }) {
+  return JSON.stringify([codec.split('.')[0], colorSpace, display, audio && { ...audio, bitrate_kbps: 0 }]);
+}
 
 export class RecordingClient {
   /** The match's state if that is why the latest ticket was refused. @type {string | undefined} */
@@ -62,20 +78,37 @@ export class RecordingClient {
   }
 
   /**
-   * Returns the URL of the recording so far, on a relay that has just offered it. An MP4 file cannot hold VP8.
+   * Returns the URL of the recording so far, or of a part, on a relay that has just offered it.
    * `to` makes the file of an unfinished match an ordinary MP4 that ends with the last saved frame.
+   * @param {RecordingPart} [part]
    */
-  async findDownloadURL() {
-    // The parameter bypasses caches.
-    const index = await this.fetchIndex({ time: String(Date.now()) });
-    const { complete, configs, error, last_timestamp_us: lastTimestamp } = index;
-    if (error) throw new TuvaloError(error.code, error.message);
-    if (index.backfilling) throw new TuvaloError('unavailable', 'the encoder may still fill a gap in the recording');
-    const name = configs[0]?.codec === 'vp8' ? 'recording' : `recording.mp4${complete ? '' : `?to=${lastTimestamp}us`}`;
+  async findDownloadURL(part) {
+    const { complete, configs, last_timestamp_us: lastTimestamp } = await this.#fetchDownloadIndex();
+    const name = part?.name ?? formatFileName(configs[0], { to: complete ? undefined : lastTimestamp });
     return this.#sendRequest(name, async ({ body, url }) => {
       await body?.cancel();
       return url;
     });
+  }
+
+  /** Splits the recording wherever an encoder has changed a format of which a file has only one. @returns {Promise<RecordingPart[]>} */
+  async listParts() {
+    const { configs, segments, last_timestamp_us: lastTimestamp } = await this.#fetchDownloadIndex();
+    const startsByEpoch = new Map([...segments].reverse().filter(({ lost }) => !lost).map(({ epoch, start_us: start }) => [epoch, start]));
+    const firstConfigs = configs.filter(({ epoch }) => startsByEpoch.has(epoch))
+      .filter((config, index, listed) => index === 0 || describeFileFormat(config) !== describeFileFormat(listed[index - 1]));
+    return firstConfigs.map((config, index) => {
+      const [from = 0, next = lastTimestamp + 1] = [config, firstConfigs[index + 1]].map((first) => startsByEpoch.get(first?.epoch));
+      return { name: formatFileName(config, { from, to: next - 1 }), startSeconds: from / SECOND, endSeconds: next / SECOND };
+    });
+  }
+
+  async #fetchDownloadIndex() {
+    // The parameter bypasses caches.
+    const index = await this.fetchIndex({ time: String(Date.now()) });
+    if (index.error) throw new TuvaloError(index.error.code, index.error.message);
+    if (index.backfilling) throw new TuvaloError('unavailable', 'the encoder may still fill a gap in the recording');
+    return index;
   }
 
   /**
@@ -106,7 +139,7 @@ export class RecordingClient {
     const ticket = this.#coordinators.fetchJSON('GET', this.#ticketPath, token);
     const { urls, incarnation } = await ticket.catch(async (error) => {
       const hasNoRecording = toTuvaloError(error).code === 'unknown_match';
-      if (hasNoRecording) this.matchState = await this.#coordinators.fetchMatchState(this.#match, token);
+      if (hasNoRecording) this.matchState = (await this.#coordinators.fetchMatchInfo(this.#match, token))?.state;
       throw error;
     });
     this.matchState = undefined;

@@ -74,7 +74,7 @@ async function refreshMatch() {
   else notice = 'No match has video now. The comparison starts as soon as one does.';
   getElement('notice').hidden = !notice;
   getElement('notice-text').textContent = notice;
-  getElement('replay').hidden = !isMatchFixed;
+  getElement('replay').hidden = !isMatchFixed || fastPlayer.statistics?.hasReplay === false;
   getElement('next-match').hidden = !match;
 }
 

@@ -12,15 +12,15 @@ const grid = getElement('matches');
 const cardsByMatch = new Map();
 
 /** @param {MatchInfo} info */
-export function getPlaybackURL({ match, state, abandoned }) {
-  return getMatchURL(state === 'ended' && !abandoned ? 'replay' : 'watch', match);
+export function getPlaybackURL({ match, state, abandoned, unrecorded }) {
+  return getMatchURL(state === 'ended' && !abandoned && !unrecorded ? 'replay' : 'watch', match);
 }
 
 /** @param {MatchInfo} info */
-function createBadge({ state, stalled, abandoned }) {
+function createBadge({ state, stalled, abandoned, unrecorded }) {
   if (stalled) return createElement('span', 'badge warning', 'Stalled');
   if (state === 'live') return createElement('span', 'badge live', 'Live');
-  return createElement('span', 'badge', state === 'scheduled' ? 'Upcoming' : abandoned ? 'Interrupted' : 'Replay');
+  return createElement('span', 'badge', state === 'scheduled' ? 'Upcoming' : abandoned ? 'Interrupted' : unrecorded ? 'Ended' : 'Replay');
 }
 
 /** @param {HTMLElement} card @param {MatchInfo} info */

@@ -4,7 +4,9 @@ import { formatCount, formatNumber } from './format.js';
 import { clearCards, getPlaybackURL, showCards } from './match-cards.js';
 import { createMatchChooser, setUpPlayer } from './playback.js';
 import { searchMatches } from './search.js';
-import { MAX_LIST_LENGTH, fetchJSON, fetchMatches, listMatches, setMatchLinks, setQueryParameters, showError, startPolling } from './site.js';
+import {
+  MAX_LIST_LENGTH, fetchJSON, fetchMatches, listMatches, restorePageState, setMatchLinks, setQueryParameters, showError, startPolling,
+} from './site.js';
 
 /** @import {MatchInfo} from './site.js' */
 
@@ -18,7 +20,6 @@ const SEARCHED_RECORDING_COUNT = 1000;
 const ID_SEARCH_LIMIT = 100;
 const ID_SEARCH_DELAY_MS = 150;
 const ID_PATTERN = /^[A-Za-z0-9][\w.-]{0,127}$/;
-const POSITION_KEY = 'tuvalo-list-position';
 
 const player = setUpPlayer();
 const chooseMatch = createMatchChooser(player);
@@ -31,15 +32,10 @@ const listsByState = {};
 let idSearch = { prefix: '', matches: [], isComplete: true };
 let idSearchTimer = 0;
 let selectedState = STATES.find((state) => state === parameters.get('state')) ?? 'live';
+let cardLimit = CARDS_PER_PAGE;
 /** Applied once the lists have loaded. */
-let savedPosition = loadPosition();
-let cardLimit = savedPosition?.cardLimit ?? CARDS_PER_PAGE;
-
-/** @returns {{cardLimit: number, scrollY: number} | undefined} */
-function loadPosition() {
-  const [entry] = /** @type {PerformanceNavigationTiming[]} */ (performance.getEntriesByType('navigation'));
-  return entry?.type === 'navigate' ? undefined : JSON.parse(sessionStorage.getItem(POSITION_KEY) ?? 'null');
-}
+let savedPosition = restorePageState(() => ({ cardLimit, scrollY }));
+cardLimit = savedPosition?.cardLimit ?? cardLimit;
 
 function getQuery() {
   return search.value.trim();
@@ -82,6 +78,8 @@ function summarizeResults(resultCount) {
 }
 
 function showFeaturedMatch() {
+  // In full screen only the player's own message is visible, so the viewer would not notice another match.
+  if (document.fullscreenElement === player) return;
   const isShown = !getQuery() && selectedState === 'live';
   const match = isShown ? chooseMatch(listsByState.live?.matches ?? []) : undefined;
   // Showing or hiding the section moves the cards.
@@ -183,4 +181,4 @@ search.onkeydown = ({ key, isComposing }) => {
   if (key === 'Enter' && !isComposing && getQuery()) openFirstResult();
 };
 player.addEventListener('statechange', showFeaturedMatch);
-addEventListener('pagehide', () => sessionStorage.setItem(POSITION_KEY, JSON.stringify({ cardLimit, scrollY })));
+player.addEventListener('fullscreenchange', showFeaturedMatch);

@@ -13,6 +13,9 @@ const STATES_WITHOUT_VIDEO = ['waiting', 'interrupted', 'ended'];
 /** How long a match without video is not chosen again. */
 const EXCLUSION_DURATION_MS = 60_000;
 
+/** The mean time between two requests for the title and start of a scheduled match. */
+const SCHEDULE_POLL_INTERVAL_MS = 30_000;
+
 /** @type {Record<string, string>} */
 const LEVEL_LABELS = {
   full: 'All layers',
@@ -102,12 +105,20 @@ export function playRequestedMatch() {
   };
   showTitle();
   let needsInfo = true;
+  // One more request follows the start. The random interval keeps a waiting audience's requests apart.
+  const refreshInfo = async () => {
+    const isScheduled = player.state === 'scheduled';
+    const info = await fetchJSON(getMatchPath(requestedMatch)).catch(() => undefined);
+    if (info) showInfo(info);
+    if (isScheduled || info?.state === 'scheduled') setTimeout(refreshInfo, SCHEDULE_POLL_INTERVAL_MS * (0.5 + Math.random()));
+    else needsInfo = !info;
+  };
   // In these states the match exists and the token is valid.
   player.addEventListener('statechange', () => {
     getElement('start-time').hidden = player.state !== 'scheduled';
     if (!needsInfo || !['scheduled', 'delayed', 'playing', ...STATES_WITHOUT_VIDEO].includes(player.state)) return;
     needsInfo = false;
-    fetchJSON(getMatchPath(requestedMatch)).then(showInfo, () => { needsInfo = true; });
+    refreshInfo();
   });
   player.focus({ preventScroll: true, focusVisible: false });
   return player;

@@ -1,4 +1,4 @@
-import { getMatchPath, validateMatchID } from '../lib/api.js';
+import { getMatchPath, hasReplayScope, validateMatchID } from '../lib/api.js';
 import { describeState } from '../lib/messages.js';
 import { toTuvaloError } from '../lib/protocol.js';
 import { CanvasPublisher, startFrameTimer } from '../publisher.js';
@@ -6,7 +6,7 @@ import { createElement, getElement, showMetrics } from './dom.js';
 import { createGame } from './example-game.js';
 import { createGameSound } from './example-sound.js';
 import { formatBitrate, formatCount, formatNumber } from './format.js';
-import { fetchJSON, requestedMatch, setMatchLinks, setQueryParameters, showBanner, showError } from './site.js';
+import { fetchJSON, requestedMatch, setMatchLinks, setQueryParameters, showBanner, showError, showErrorUntilRecovery } from './site.js';
 import { getToken } from './token.js';
 
 const METRICS_INTERVAL_MS = 250;
@@ -46,6 +46,7 @@ function showStatus(status, ...enabledControls) {
   getElement('status').textContent = status;
   for (const id of ['start', 'finish']) getElement(id, HTMLButtonElement).disabled = !enabledControls.includes(id);
   for (const id of ['watch', 'replay']) getElement(id).hidden = !enabledControls.includes(id);
+  if (!hasReplayScope(getToken())) getElement('replay').hidden = true;
   matchInput.disabled = !enabledControls.includes('start');
 }
 
@@ -66,7 +67,7 @@ function showFailure(error) {
   // The coordinator gave a grant, which sets the codec, and no origin answered.
   const isOriginUnreachable = toTuvaloError(error).code === 'unavailable' && publisher?.statistics.codec && !publisher.statistics.origin;
   if (isOriginUnreachable) showBanner(describeState('unreachable', false)?.text ?? '');
-  else showError(error);
+  else showErrorUntilRecovery(error, () => hasRecording(matchInput.value));
   showStatus(`Not publishing.${describeUnsavedFrames()}`, 'start');
   getElement('error').scrollIntoView({ block: 'nearest' });
 }

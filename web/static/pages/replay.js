@@ -1,12 +1,14 @@
 import { resolveToken } from '../lib/api.js';
-import { parseTime } from '../lib/duration.js';
+import { formatDuration, parseTime } from '../lib/duration.js';
 import { DEFAULT_COORDINATORS } from '../lib/hosting.js';
 import { toTuvaloError } from '../lib/protocol.js';
 import { RecordingClient } from '../lib/recording.js';
-import { getElement } from './dom.js';
+import { createElement, getElement } from './dom.js';
 import { getReplayURL, playRequestedMatch } from './playback.js';
-import { requestedMatch, setQueryParameters, showBanner, showError } from './site.js';
+import { requestedMatch, restorePageState, setQueryParameters, showBanner, showErrorUntilRecovery } from './site.js';
 import { getToken } from './token.js';
+
+/** @import {RecordingPart} from '../lib/recording.js' */
 
 const CONFIRMATION_DURATION_MS = 2000;
 
@@ -16,9 +18,11 @@ const copyLabel = copyButton.textContent;
 const downloadButton = getElement('download', HTMLButtonElement);
 
 async function copyLink() {
-  const link = new URL(getReplayURL(requestedMatch, player.currentTime), location.href).href;
+  const link = new URL(getReplayURL(requestedMatch, player.position), location.href).href;
   try {
     await navigator.clipboard.writeText(link);
+    // A narrower button would move Download under the second tap of a double tap.
+    copyButton.style.minWidth = `${copyButton.getBoundingClientRect().width}px`;
     copyButton.textContent = 'Link copied';
     setTimeout(() => { copyButton.textContent = copyLabel; }, CONFIRMATION_DURATION_MS);
   } catch {
@@ -26,24 +30,36 @@ async function copyLink() {
   }
 }
 
-/** A link cannot send the token, so the browser goes to a signed URL, which a relay has just accepted. */
-async function downloadRecording() {
+/** @param {RecordingPart[]} parts */
+function offerParts(parts) {
+  const buttons = parts.map((part, index) => Object.assign(
+    createElement('button', 'button', `Part ${index + 1}, ${formatDuration(part.startSeconds)} to ${formatDuration(part.endSeconds)}`),
+    { onclick: () => downloadRecording(part) }));
+  showBanner('The broadcast changed its format, so this recording has several files.', createElement('div', 'actions', ...buttons));
+}
+
+/**
+ * A link cannot send the token, so the browser goes to a signed URL, which a relay has just accepted.
+ * @param {RecordingPart} [part] is undefined for the whole recording.
+ */
+async function downloadRecording(part) {
   downloadButton.disabled = true;
-  showBanner('');
+  if (!part) showBanner('');
+  const recording = new RecordingClient(DEFAULT_COORDINATORS, requestedMatch, () => resolveToken(getToken(), requestedMatch));
   try {
-    const fetchToken = () => resolveToken(getToken(), requestedMatch);
-    const recording = new RecordingClient(DEFAULT_COORDINATORS, requestedMatch, fetchToken);
-    location.assign(await recording.findDownloadURL());
+    location.assign(await recording.findDownloadURL(part));
   } catch (cause) {
     const { code, message } = toTuvaloError(cause);
-    if (code === 'bad_request') showBanner(`The recording cannot be downloaded as one file: ${message}.`);
-    else showError(cause);
+    const parts = code === 'bad_request' && !part ? await recording.listParts().catch(() => []) : [];
+    if (parts.length > 1) offerParts(parts);
+    else if (code === 'bad_request') showBanner(`The recording cannot be downloaded as one file: ${message}.`);
+    else showErrorUntilRecovery(cause, () => recording.listParts());
   }
   downloadButton.disabled = false;
 }
 
 copyButton.onclick = copyLink;
-downloadButton.onclick = downloadRecording;
+downloadButton.onclick = () => downloadRecording();
 player.addEventListener('frame', () => { getElement('recording-actions').hidden = false; });
 player.addEventListener('error', ({ detail }) => {
   if (detail.code === 'unknown_match') getElement('recording-actions').hidden = true;
@@ -55,9 +71,11 @@ function updateAddress(seconds) {
 }
 
 const requestedTime = new URLSearchParams(location.search).get('t') ?? '';
-if (Number.isFinite(parseTime(requestedTime))) player.seek(parseTime(requestedTime));
+// The address does not follow playback, because each change of it is an entry in the browser's history list.
+const saved = restorePageState(() => ({ query: location.search, seconds: player.state === 'ended' ? 0 : player.position }));
+const startSeconds = saved?.query === location.search ? saved.seconds : parseTime(requestedTime);
+if (Number.isFinite(startSeconds)) player.seek(startSeconds);
 else showBanner(`The link's time "${requestedTime.slice(0, 40)}" must be like 90, 1:30 or 1m30s.`);
 player.addEventListener('seek', ({ detail }) => updateAddress(detail.seconds));
-player.addEventListener('statechange', () => player.state === 'paused' && updateAddress(player.currentTime));
-// After two quick seeks, the state "paused" can arrive with the first one's picture.
-player.addEventListener('frame', () => player.state === 'paused' && updateAddress(player.currentTime));
+player.addEventListener('statechange', () => player.state === 'paused' && updateAddress(player.position));
+player.addEventListener('frame', () => player.state === 'paused' && updateAddress(player.position));

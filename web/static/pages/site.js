@@ -10,14 +10,19 @@ import { createTokenButton, getToken, recordTokenVerdict } from './token.js';
 
 /**
  * @typedef {{match: string, title?: string, state: string, stalled?: boolean, abandoned?: boolean, starts_at?: string,
- *   started_at?: string, ended_at?: string, duration_us?: number, viewer_count: number}} MatchInfo
+ *   started_at?: string, ended_at?: string, duration_us?: number, unrecorded?: boolean, viewer_count: number}} MatchInfo
  */
 
 const LIST_PAGE_SIZE = 1000;
 /** Covers ten times the peak number of live matches. */
 export const MAX_LIST_LENGTH = 20_000;
 
+const RECOVERY_CHECK_INTERVAL_MS = 3000;
+
 const coordinator = new CoordinatorClient(DEFAULT_COORDINATORS);
+
+/** Counts the calls of `showBanner`. */
+let bannerVersion = 0;
 
 /** The match that the page's URL names, or "". */
 export const requestedMatch = new URLSearchParams(location.search).get('match') ?? '';
@@ -58,6 +63,7 @@ export async function listMatches(state) {
 
 /** Shows `text` and `actions` in the banner, or hides it if `text` is empty. @param {string} text @param {Element[]} actions */
 export function showBanner(text, ...actions) {
+  bannerVersion++;
   getElement('error').hidden = !text;
   updateChildren(getElement('error'), [createElement('span', '', text), ...actions]);
 }
@@ -75,6 +81,19 @@ export function showError(cause, tokenHint) {
     showBanner(tokenHint ?? text, createTokenButton());
   } else {
     showBanner(text);
+  }
+}
+
+/**
+ * Shows `cause`. If it is temporary, the banner is hidden once `repeatRequest` succeeds.
+ * @param {unknown} cause @param {() => Promise<unknown>} repeatRequest must have no side effect.
+ */
+export async function showErrorUntilRecovery(cause, repeatRequest) {
+  showError(cause);
+  for (const version = bannerVersion; toTuvaloError(cause).isRetryable && version === bannerVersion;) {
+    await new Promise((resolve) => { setTimeout(resolve, RECOVERY_CHECK_INTERVAL_MS); });
+    const hasRecovered = !document.hidden && await repeatRequest().then(() => true, () => false);
+    if (hasRecovered && version === bannerVersion) showBanner('');
   }
 }
 
@@ -115,6 +134,17 @@ export function setQueryParameters(parameters) {
     else url.searchParams.delete(name);
   }
   if (url.href !== location.href) history.replaceState(null, '', url);
+}
+
+/**
+ * Saves `getState()` when the page is left. Returns the state that was saved for this address, after a reload or a step in the history.
+ * @template State @param {() => State} getState @returns {State | undefined}
+ */
+export function restorePageState(getState) {
+  const key = `tuvalo-page-${location.pathname}-${requestedMatch}`;
+  addEventListener('pagehide', () => sessionStorage.setItem(key, JSON.stringify(getState())));
+  const [entry] = /** @type {PerformanceNavigationTiming[]} */ (performance.getEntriesByType('navigation'));
+  return entry?.type === 'navigate' ? undefined : JSON.parse(sessionStorage.getItem(key) ?? 'null') ?? undefined;
 }
 
 /** @param {string} page such as "watch" @param {string} match */

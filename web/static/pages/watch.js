@@ -17,7 +17,7 @@ function updateReplayLink() {
   const link = getElement('replay-link', HTMLAnchorElement);
   const { state, statistics } = player;
   const hasNoRecording = ['not_found', 'scheduled'].includes(state) || player.error?.code === 'unknown_match' ||
-    statistics?.matchState === 'deleted';
+    statistics?.hasReplay === false;
   // The first answer decides, so that the link does not appear and vanish again.
   if (state !== 'connecting') link.hidden = hasNoRecording;
   const url = getReplayURL(requestedMatch, getRewindSeconds(player));
