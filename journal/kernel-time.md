@@ -60,8 +60,14 @@ delivering XDP frames to a veth device, as a driver does, would drop packets at 
 | The filter is armed again after 100 ms on average, instead of 200 | Not measured | |
 | The device is polled every 2 ms instead of 4 | 543 / 537 / 538 ± 35 µs at 4 / 2 / 1 ms, alternating in one run with 1,650 viewers. `6194cdb`: 732 / 735 at 4 / 2 ms | None, but frames wait less |
 
-Together they save about 58 µs, or 11%, and halve the packets that a phone's socket gets. In three simultaneous runs with 270 phones, the efficiency was 0.785 with the
+By their counts they together save about 58 µs, or 11%, and halve the packets that a phone's socket gets. In three simultaneous runs with 270 phones, the efficiency was 0.785 with the
 earlier timeout and interval, 0.786 with the new ones, and 0.788 with the longer hold before its correction. Loss probes and retransmissions did not change.
+
+**Whole runs are too noisy to confirm that sum.** In two simultaneous pairs with 750 mixed viewers and swapped cores, `24afa054` took 411 and 543 µs, and the
+new build 423 and 467, which is 7% less on average. The counts repeat: TCP got 21 packets per viewer and second and now gets 16, and 15.3 sent packets became 13.6.
+
+The longer timeout also keeps the filter armed for distant fast viewers. In one pair of runs with and without the filter, 140 of them at 130 to 300 ms, half with 0.3% loss,
+and 50 on Wi-Fi missed no frame. TCP got 34 packets instead of 104, with as many retransmissions and no higher frame age.
 
 ### Fewer Ack messages
 
