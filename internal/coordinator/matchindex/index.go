@@ -61,6 +61,7 @@ func (b *Builder) Build() *Index {
 		sorters.Go(func() { b.index.current.views[view] = b.views[view].buildSet() })
 	}
 	sorters.Wait()
+	clear(b.views[:])
 	return b.index
 }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -23,6 +24,9 @@ const (
 	historyMarkerKey = "history"
 	// loadConcurrency pages are read and decoded at once while the index loads.
 	loadConcurrency = 4
+	// A garbage collection follows a load of minCollectedKeyCount records. The builder's buffers are as large as the
+	// index, and the heap could otherwise grow to twice the size of both.
+	minCollectedKeyCount = 100_000
 )
 
 // ErrIndexLoading means that this coordinator has not read all records since it connected to etcd.
@@ -165,9 +169,9 @@ func decodeEntry(prefix string, pair *mvccpb.KeyValue) (*matchindex.Entry, error
 func loadIndex(ctx context.Context, client clientv3.KV, prefix string) (*matchindex.Index, error) {
 	loaders, ctx := errgroup.WithContext(ctx)
 	loaders.SetLimit(loadConcurrency)
-	builder := matchindex.NewBuilder()
+	builder, keyCount := matchindex.NewBuilder(), 0
 	err := visitKeys(ctx, client, prefix, loadPageSize, func(keys []*mvccpb.KeyValue) {
-		if len(keys) == 0 {
+		if keyCount += len(keys); len(keys) == 0 {
 			return
 		}
 		loaders.Go(func() error {
@@ -188,7 +192,11 @@ func loadIndex(ctx context.Context, client clientv3.KV, prefix string) (*matchin
 	if err := cmp.Or(loaders.Wait(), err); err != nil {
 		return nil, err
 	}
-	return builder.Build(), nil
+	index := builder.Build()
+	if keyCount >= minCollectedKeyCount {
+		runtime.GC()
+	}
+	return index, nil
 }
 
 // FindMatchPage returns the confirmed records on the page of query. next is the query's After for the following page, or empty.
