@@ -31,7 +31,7 @@ The three archive nodes built their inventories in two minutes, at the same time
 
 ## Smaller histories
 
-With 100,000 matches, `d200aa65` met every limit of the phases other than `expiry`, which did not run. [The manual](../docs/archive.md#sizing-for-a-long-history) has those figures.
+With 100,000 matches, `d200aa65` met every limit of the phases other than `expiry`, which did not run. Its p99s of start, end and ticket were 14, 33 and 8 ms.
 With 10,000, `8d31591` needed 26 s to be healthy after a cold start, and `d200aa65` 6 s with ten times as many. `8d31591` was not measured with 100,000.
 
 | Operation | Matches | Result |
@@ -43,3 +43,29 @@ With 10,000, `8d31591` needed 26 s to be healthy after a cold start, and `d200aa
 | Restore after the loss of all coordinators | 10,000, 100,000 | 21 s, and unfinished after 170 s |
 
 A restore is no faster than before. All three coordinators rebuild the same records from the archive nodes beside it, and each record is written by itself.
+
+## 500,000 matches with a packed index
+
+These runs had six cores of a busy host and a real disk, and windows of 15 s. They used the same data, in the order B, A, C. A million matches did not fit the disk space, so the misses above are not shown to be gone.
+B has [the packed index, the concurrent load and no compaction at a start](match-index.md#garbage-collection-and-starts), and ran under a CPU profile. C adds a garbage collection after the load.
+
+| | A: `88be0893` | B | C |
+|---|---|---|---|
+| Start, p99 in ms (empty cluster) | **17.6** (10.3) | 15.8 (13.9) | 11.9 (10.6) |
+| End | 28.3 (28.6) | 35.8 (27.8) | 39.9 (27.6) |
+| Replay ticket | **7.9** (3.9) | 5.8 (6.0) | 4.0 (5.1) |
+| Idle coordinator, cores / heap in MiB | **0.23** / 358 | 0.07 / 627 | 0.07 / 285 |
+| Healthy after a coordinator's restart, s | 8.6 | 8.0 | 6.8 |
+| Healthy after a cold start, s | 14.6 | 15.4 | 15.4 |
+| The slowest kind of list page, p99 in ms | 107 | 103 | Not run |
+| Save p99 before / during expiry, ms | 10.9 / **16.5** | 11.0 / 13.5 | Not run |
+| Restore of 30,000 matches, s | 40.2 | Not run | 21.2 |
+
+The end was slower in both runs with the changes, and close to its limit. That was not explained. A p99 rests on the slowest 8 of 750 requests.
+
+**The restore** gains from three changes, which were not run separately on a cluster. Missing records share transactions, which alone takes a rebuild of 3,000 from 0.91, 1.10 and 1.26 s to 0.63, 0.82 and 0.71 s
+(`BenchmarkImport`, alternating, on busy cores). A conflict repeats only its own transaction's matches instead of a page of 1,000. And the other coordinators wait while the first makes progress.
+Dividing the keys among them was rejected on paper, because the share of a coordinator that hangs would need the same test of progress.
+
+The guess that the single writes were most of a restore was wrong. Decoding the archive nodes' JSON is now 38% of the first coordinator's CPU, and each node parses every record again, because the import increments its version.
+`tuvalo restore` also sends one batch at a time. At the measured rate, a million matches would take 12 minutes.

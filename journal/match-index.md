@@ -26,6 +26,32 @@ With 50,000 keys in pages of 100, etcd counts each key 6 to 12 times instead of 
 **Read-your-writes.** A list must show a write that preceded it, but the watch does not see the revisions of other keys. Each write therefore also changes one marker key, and a reader waits until the watch has reached that key's revision.
 A full etcd accepts no put, so removing a record writes no marker. Readers fetch the records themselves, and drop one that is gone.
 
+## Garbage collection and starts
+
+Trees of pointers to entries made each collection follow seven pointers for each match. [The benchmark](history-benchmark.md#500000-matches-with-a-packed-index) has the effect of the following changes on a cluster.
+
+| Option | Result |
+|---|---|
+| A higher `GOGC` | Rejected on paper. The heap was already at its limit |
+| Allocating the loaded entries in slabs | Rejected on paper. It does nothing for the entries of a coordinator that has run for weeks |
+| Trees of offsets into an append-only buffer | Rejected on paper. Replaced entries would need a rebuild of the whole index from time to time |
+| Sorted items, concatenated in immutable strings of 2 KiB under a tree | Chosen |
+
+| Three alternating runs on busy cores, unless there is one figure | Pointers | Packed |
+|---|---|---|
+| Bytes for each match, live / scanned | 188 / 138 | 214 / 10.5 |
+| One collection with 300,000 matches, ms | 120, 66, 91 | 21, 30, 37 |
+| Replacing an entry, µs | 2.6 | 19 |
+| Loading without etcd's part, µs for each match | 3.0, 3.4, 3.9 | 3.9, 4.5, 4.7 |
+
+In a coordinator with 500,000 matches, a collection fell from 0.55 to 1.3 s of CPU to 0.3 to 0.65 s. The rest is mostly etcd's own tree, which has four objects for each key.
+
+**The load** pages through the keys alone, which etcd answers from memory, and reads the values of four pages at once. Its buffers at first made the heap larger: they were live at the load's last collection,
+and an idle coordinator then grew to 600 MB. One more collection after the load ends that.
+
+**Every start compacted etcd,** because the reclaimer took the whole database for growth. All three members then read every record, with a forced commit for each 1,000. A start now compacts only if the revisions
+since the last compaction exceed an eighth of the keys. This is the likely cause of the idle CPU, which is measured just after a cold start and fell from 0.23 to 0.07 cores. It was not run by itself.
+
 ## Finding the copies that need work
 
 | Option | Result |
