@@ -65,3 +65,36 @@ The host delayed the first build more in every pair, so they overstate the gain.
 | Phones' efficiency | 0.725 / 0.708 / 0.709 | 0.733 / 0.712 / 0.753 |
 | Viewers refused | 245 / 58 / 63 | 0 / 2 / 0 |
 | Time that the virtual CPUs waited for the host, s | 24 / 29 / 7 | 2 / 2 / 1 |
+
+## Keyframe bursts
+
+A write with a keyframe takes as long as three or four others, and in a popular match's burst every write behind it was late. It is now due 30 ms after them.
+A resumed viewer whose link is known to be fast also follows the plan at once, instead of after 2 s. The two changes were measured together, on top of
+[the kernel's savings](kernel-time.md), with 5,400 viewers on 32 Zen 3 cores:
+
+| | Before | After |
+|---|---|---|
+| Fast viewers' p99, ms | 135 / 109 / 97 | 128 / 92 / 88 |
+| Phones' efficiency | 0.764 / 0.769 / 0.780 | 0.762 / 0.780 / 0.786 |
+| Result | Failed / failed / passed | Failed / passed / passed |
+| CPU time per viewer and frame, µs | 17.9 / 18.0 / 17.0 | 17.9 / 16.9 / 16.2 |
+| Time that the virtual CPUs waited for the host, s | 1.8 / 1.3 / 1.6 | 1.3 / 1.2 / 0.8 |
+
+The new build ran second in each pair while the machine became faster, so the gain is not proven. An earlier series was invalid, because the host withheld 25 to 49% of its time.
+**Both limits are now reached together:** the efficiency is 0.77 at a p99 of about 108 ms. Another order of service can therefore gain little.
+
+## What failed
+
+**Writing pairs of frames while the core has idle time** should have left 45 ms for a burst instead of 12. In `fast_viewers` with 3,900 viewers on two cores, the p99 was
+256 / 118 / 174 ms against 105 / 143 / 120, and the CPU was 93 to 101% busy instead of 84 to 90%. The virtual CPUs waited 108 / 1 / 17 s against 1 / 6 / 1, so the host spoiled two of
+the three. Alternating every 4 s on one full core showed no gain either. It was not kept.
+
+These were not built:
+
+| Idea | Why not |
+|---|---|
+| Keyframes leave at once | The plan spreads a match's keyframes over three frames. Sent together, their acknowledgements would return together, and the loop cannot defer those |
+| Handshakes run only in the loop's idle time | They take about 5% after a failure. While a crowd arrives there is no idle time, and the first frames' p99 has a margin of 150 ms |
+| A least heap size | Collections take 10% in `joins`, whose heap is tiny, and 1.5% in `main_job` |
+
+The shorter hold for frames that arrive old has only unit tests. No trial had a slow path between nodes.

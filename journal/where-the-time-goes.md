@@ -82,15 +82,64 @@ All three failed on the fast viewers' p99. The second also had a freeze of 587 m
 
 A viewer costs 590 µs per second in the steady phase, and 670 on the survivors at the end. That is 1.2 and 1.4 times the limit above.
 
-**The tail has moved from the failover to the phase after it,** in all three runs, whose p99s there were 193, 219 and 154 ms. Even relays that were 11 to 20% idle exceeded 100 ms. The cause was not traced.
+**The tail has moved from the failover to the phase after it,** in all three runs, whose p99s there were 193, 219 and 154 ms. Even relays that were 11 to 20% idle exceeded 100 ms. [A later trace](frame-age-tail.md) found seconds in which their cores were slower, and full.
 Standbys are now replaced over 36 s, so their handshakes fall into that phase, and planned writes leave only about 20 ms of the limit for them. The split is also less even than before.
-Both are guesses, and no lever was isolated here. Receiving is still the largest part.
+Those were the guesses at the time, and the handshakes were not the cause. Receiving is still the largest part.
 
 | Further single trials | Fast viewers' p99, ms | Result |
 |---|---|---|
 | 3,000 viewers | 83 | Passed |
 | 4,000 without the host settings and the filter | 494 | Failed, and refused 514 fast viewers |
 | 5,000 | 278, and 252 for `6194cdb` | Both failed, and refused 189 and 381 viewers |
+
+## After the work on the tail and the kernel's share
+
+This is the middle one of [three trials](frame-age-tail.md#keyframe-bursts) with 5,400 viewers, or 1,350 per provisioned core, on Zen 3 cores. It passed, as did one of the others.
+
+| Phase | What is timed, in ms | p50 | p90 | p99 | Last | Long tail, p90 to last |
+|---|---|---|---|---|---|---|
+| Join | First frame, fast viewers | 266 | 545 | 809 | 1,381 | 836 |
+| | First frame, phones | 1,526 | 3,871 | 6,103 | 8,129 | 4,258 |
+| Steady | Frame age, fast viewers | 41 | 76 | 82 | 145 | 69 |
+| Failover | Freeze of a fast viewer that moves | 150 | 220 | 317 | 448 | 228 |
+| | Frame age, fast viewers | 44 | 79 | 108 | 283 | 204 |
+| Recovered | Frame age, fast viewers | 43 | 78 | 92 | 273 | 195 |
+
+| Phase | Computing | Sending | Receiving | Disk | Waiting for frames | Viewers of each relay | Their fast viewers' p99, ms |
+|---|---|---|---|---|---|---|---|
+| Steady | 21-23 | 18-20 | 29-31 | 0 | 28-30 | 1,316 / 1,391 / 1,368 / 1,317 | 81 / 83 / 81 / 84 |
+| Failover | 29-31 | 23 | 36-37 | 0 | 9-12 | 1,858 / 1,737 / 1,796 | 94 / 93 / 135 |
+| Recovered | 26-30 | 22-24 | 35-36 | 0 | 10-16 | 1,873 / 1,698 / 1,824 | 85 / 100 / 91 |
+
+A viewer costs a survivor 483 µs per second, and 515 in the trial that failed. Trials pass up to a mean of about 90% of the core, because its speed varies from second to second.
+**1.6 times `6194cdb` needs 2,230 viewers on a survivor, at 405 µs each, which is a sixth less.** No part of the user code is that large. This profile is of a Zen 5 core with
+1,446 viewers and 132 handshakes per second, twice a survivor's, before phones sent fewer Acks. Cells are percent of the busy time.
+
+| Interrupts | The harness's forwarding | Send calls | Read calls and `epoll` | Sealing | Opening Acks | Loop and scheduler | Handshakes and tickets | Upstream | Collector, runtime, probes |
+|---|---|---|---|---|---|---|---|---|---|
+| 36 | 9 | 15 | 4 | 6 | 3 | 6 | 13 | 3 | 4 |
+
+The kernel has 64%, of which [the harness causes a part](kernel-time.md). Removing the whole loop and scheduler would gain 6%.
+
+### Other workloads
+
+Each cell is one trial on Zen 3 cores, alternating with `6194cdb`, and gives the fast viewers' p99 in ms. The limit is 100. These are no searches.
+
+| Workload | Viewers | `6194cdb` | This build |
+|---|---|---|---|
+| `main_job` without host settings and the filter | 2,600 | 451, with refusals and lost frames | 95, passed |
+| | 3,200 | 276, with 46,552 missed frames | 466, with 200,721 missed frames; 1.8% stolen |
+| | 3,800 | 293, with 40,747 | 891, with 388,810; 2.9% stolen |
+| One match of 6 Mbit/s at 60 fps, with keyframes of 200 kB, on one core | 500, or 3.0 Gbit/s | 110 | 54, passed |
+| | 700, or 4.2 Gbit/s | 172 | 115, at 63% CPU |
+| `fast_viewers`, on two cores | 3,200, or 4.0 Gbit/s per core | 78, passed at 100% CPU | 84, passed at 64% |
+| | 3,900 | 193, with 352 refusals | 104, at 78% CPU |
+
+Trials with 900 and 4,600 viewers were invalid for this build, because the host withheld 16 to 27%. The 60 fps trials changed `synthetic.FrameRate` in the harness.
+
+- **An audience without phones gains least.** Nobody can absorb its keyframe bursts, so it fails with a fifth to a third of the CPU idle.
+- **Far beyond its capacity, without host settings, this build misses more frames than `6194cdb`.** Its trials had more stolen time, and the cause was not traced.
+- **It needs more memory:** 216 MiB against 163 with 3,200 viewers on two cores, and 235 against 181 with 3,900. A further viewer costs both about 27 KiB. The fixed part was not traced.
 
 ## The load generator
 
