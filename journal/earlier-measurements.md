@@ -284,3 +284,56 @@ These were measured on `3c65ee8` or earlier, and not since.
 
 Two later figures were not repeated either. Of 3,000 matches of 150 kbit/s that `experiments/encoder-ramp` offered to two origin cores, 955 ran and the rest were refused.
 With 20% more viewers than a quarter of `replay_audience`, the p99 seek took 238 ms, against 35 ms on `3c65ee8`, for an unknown reason.
+
+## What the fixes of `6194cdb` cost
+
+These are alternating runs of `tuvalo-bench run scenarios/main_job.yaml` on one otherwise idle machine with 32 cores, each commit with its own clients and checker.
+It has 3,000 viewers, which is about three quarters of the capacity. Every frame was saved, none was late, and no fast viewer missed one.
+
+| | `3c65ee8` | `43fdc25` |
+|---|---|---|
+| Save latency, p99 in ms | 18.8 / 14.6 / 14.4 | 15.0 / 14.2 / 14.5 |
+| CPU seconds of all nodes | 283 / 271 / 257 | 281 / 264 / 269 |
+| Frame age of fast viewers, p99 in ms | 105 / 74 / 68 | 83 / 80 / 84 |
+| First frame of fast viewers, p99 in ms | 666 / 661 / 666 | 845 / 850 / 845 |
+| Frame efficiency of phones | 0.786 / 0.791 / 0.788 | 0.779 / 0.783 / 0.778 |
+| Reconnections of phones | 363 / 345 / 367 | 627 / 630 / 649 |
+
+## Capacity before the work on the tail
+
+These are alternating searches of `tuvalo-bench capacity` ([method](../internal/testing/bench/README.md#capacity)) at `2d0fa5b`.
+
+| Workload | Tuvalo | Compared with | Ratio |
+|---|---|---|---|
+| `main_job`, per provisioned core | 955 / 955 / 980 | `3c65ee8`: 980 / 930 / 955 | 1.00 |
+| `fast_viewers` | 1,330 / 1,600 | nginx with Nchan: 1,060 / 1,000 | 1.25 / 1.60 |
+| `fast_viewers` with `--no-host-settings` | 1,150 | `3c65ee8`: 1,150 | 1.00 |
+| `joins`, per second | 430 / 370 | `3c65ee8`: 600 / 650 | 0.72 / 0.57 |
+
+The figures for joins and first frames are from before a join [took one connection](join-in-one-connection.md). In `main_job`, that lowered
+the p99 of fast viewers to 0.79 s.
+
+`a51fab15` has no such figure. These are alternating trials of `tuvalo-bench capacity --baseline PATH --viewers 4000`, which is 1,000 per provisioned core.
+The host withheld 0.1 to 1.3% of its time. **It failed all three on the fast viewers' frame age, whose limit is 100 ms.** It passed one trial with 3,000 viewers.
+
+| | `6194cdb` | `a51fab15` |
+|---|---|---|
+| Result | Passed / failed / failed | Failed / failed / failed |
+| Frame age of fast viewers, p99 in ms | 69 / 234 / 191 | 166 / 183 / 137 |
+| Relays' CPU, in percent | 67 / 83 / 80 | 63 / 66 / 66 |
+| Viewers were refused, and fast ones lost frames | No / yes / yes | No / no / no |
+| First frame of fast viewers, median in ms | 320 / 335 / 340 | 278 / 279 / 279 |
+| First frame of phones, median in ms | 1,997 / 2,048 / 2,120 | 1,546 / 1,526 / 1,546 |
+
+TCP's input, AES-GCM and batched writes alone would allow about 1,540 viewers per provisioned core in `main_job`. `2d0fa5b`
+reaches 62% of that roofline. Packets, send calls and encryption take [71% of a relay's time](main-job-margin.md).
+
+## The runs of the peak until `d6720ba`
+
+| Commit | Scenario | Result |
+|---|---|---|
+| `8af61b8` | The peak, with four node faults and without the product's placement | It passed. |
+| `3c65ee8` | The same with a dead coordinator, 40,000 waiting viewers and 26 dead relays | It failed. Joins collapsed for 8 s, and saving fell up to 75 s behind. |
+| `b7504c9` | `peak_sites`, in 128 sites | It failed, and was invalid because load generators fell behind. The 122 sites whose records were kept had 14,727 late frames and 897,917 windows of frame loss, nearly all on one machine that lacked CPU. Joins survived the loss of a coordinator, and all 8,693,684 frames were saved. |
+| `eb1c663`, `d6720ba` | `peak_sites_tenth` (30,000 viewers), enlarged to 18 sites, 6 origins and 6 archive nodes | Neither run had a violation. They met 22 and 23 of 23 expectations. |
+| `d6720ba` | `peak_sites_tenth`, with the 13 sites and 3 origins of its file | It failed, with 8,017 windows of frame loss after an origin's failure. |

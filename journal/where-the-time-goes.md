@@ -60,7 +60,7 @@ The machines were busy, and did not wait, so each needs less to do per viewer. R
 
 ## After the relay's levers
 
-These are three runs of `a51fab15` with 4,000 viewers, alternating with `6194cdb`, on Zen 5 cores. The table above is from another machine, so compare only with [`6194cdb` in these runs](../docs/performance.md#viewers-per-core).
+These are three runs of `a51fab15` with 4,000 viewers, alternating with `6194cdb`, on Zen 5 cores. The table above is from another machine, so compare only with [`6194cdb` in these runs](earlier-measurements.md#capacity-before-the-work-on-the-tail).
 All three failed on the fast viewers' p99. The second also had a freeze of 587 ms and an efficiency of 0.769. The tables show the first.
 
 | Phase | What is timed, in ms | p50 | p90 | p99 | Last | Long tail, p90 to last |
