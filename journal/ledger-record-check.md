@@ -163,3 +163,31 @@ All three findings involve a deleted match and a loss of etcd, which forgets its
 | 9323 | Saved frames are missing or differ | The coordinators were killed during a deletion, whose tombstones had reached the nodes. A second encoder then used the ID. Only relays reported the deletion, and the checker counts only a coordinator's report, so it compares two matches |
 
 The earlier run of 9303 had also served a deleted match. That deletion was never confirmed, and etcd was lost before a node had stored it.
+
+## An independent check of upgrades, differences and stalling hosts
+
+A model that wrote none of the changes since `88be0893` ran these on `d39e9849`, and the last three histories on `b61cf877`. Each ran once, on one machine.
+
+It first traced the three findings above again, and agrees that the checker was wrong. The [manual](../docs/http-api.md#delete-a-match) lets a deleted ID start a match once etcd is lost.
+With the three rules corrected, both histories pass. The checker's mutations that go undetected are the same before and after the correction.
+
+| Check | Result |
+|---|---|
+| Seven histories, seeds 77101 to 77131: overlapping faults, outages, loss of etcd with and without an object store, mixed releases, stalling hosts, and slow paths to an origin with kills | No violation, in 246 faults and 288,906 saved frames |
+| Power loss, gaps, operator procedures, and the data of `88be0893` | No violation |
+| A rolling upgrade from `88be0893` with credentials, in the manual's order and in reverse | No saved frame was lost. Both histories fail the checker, as explained below |
+| Clients of either release with nodes of the other, with a paused relay and a killed origin | No violation |
+| The lists, tickets and status of every coordinator and relay against a model, after 46 kills, pauses, partitions and empty disks of coordinators. 21 had mixed releases | All agreed within 12 s, except once after 27 s |
+| 152 end requests, three quarters with an RTMP backlog. For 136, the asked coordinator, an origin or an archive node failed within 0.4 s | Every picture was saved. Four requests got `unavailable` before they had committed anything, and were not repeated. All other matches ended |
+| `steal_cpu` of 50 to 70% on all nodes, on each whole role, in turns, and on two or three archive nodes with kills and a lost disk | No violation and no missed frame. etcd's leadership moved at most twice in a run |
+| Viewers at 140 to 280 ms, with two relays and an origin failing together | No missed frame |
+| An origin's traffic to encoders limited to 60 kbit/s, while the other origin of their matches is dead for 5 s | Viewers missed up to 6 s. Every frame was saved, and none was encoded twice |
+
+The last case leaves a match without a usable origin, and a replacement takes longer than that outage.
+
+Both upgrades changed the bytes of one segment under the same name. The packaging of sound changed after `88be0893`, so old and new relays differ, and so do their ETags.
+In one upgrade, viewers also missed a picture and 220 ms of sound, when all nodes were new and an encoder continued after a pause of 5.7 s. Its publisher skipped to a keyframe, probably because the
+receipt of the last frame was still unread. The scenarios exempt such a fault of the encoder, and this checker does not.
+
+The 27 s followed an isolation of all coordinators, during which a relay was killed. Other tests shared the cores then, and the differing view was not recorded.
+A coordinator that [takes itself for overloaded](../internal/coordinator/README.md) would explain it. Six repetitions on idle cores took 8 to 10 s.
