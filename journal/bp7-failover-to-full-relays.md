@@ -62,6 +62,16 @@ The cost is that such a viewer needs a handshake if its relay fails in that time
 In the other run, the failover itself revoked a promise while its Resume was on its way, on a relay that ended 33 viewers below its limit. That viewer missed 60 frames.
 A second standby now yields to first ones, and a revoked standby stays open for a second.
 
+## Repeated runs
+
+| Scenario | Valid runs | Invalid runs, whose load generator had too few cores |
+|---|---|---|
+| `crowded_failover` | 4 of 4 passed, before second standbys existed | None |
+| `loaded_failover` | 5 of 5 passed, likewise. One had a freeze of 1.2 s | One later run, in which joiners missed 101 frames |
+| `tight_failover` | 6 of 6 passed with the last two changes, on six seeds | Three that shared nine cores, and lost frames |
+
+The first two no longer fill these cores: a survivor's p99 frame age was 74 to 115 ms. So they say little about a full relay, unlike the runs with 2,100 and 2,400 viewers above.
+
 ## `wide_tree`
 
 That scenario runs 128 nodes, 2,000 encoders and 7,500 viewers on one machine. These runs had 32 virtual cores:
