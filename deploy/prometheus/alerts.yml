@@ -8,6 +8,12 @@ groups:
         annotations:
           summary: The node does not answer scrapes.
 
+      - alert: TuvaloNodeRestarts
+        expr: changes(process_start_time_seconds{job="tuvalo"}[30m]) >= 3
+        labels: {severity: warning}
+        annotations:
+          summary: The node has restarted at least three times in 30 minutes. Read its log.
+
       - alert: TuvaloNodeNotReady
         expr: tuvalo_node_ready == 0
         for: 5m

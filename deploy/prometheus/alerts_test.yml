@@ -156,6 +156,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'process_start_time_seconds{job="tuvalo", instance="faulty"}', values: '0x10 600x5 900x5 1200x20'}
+      - {series: 'process_start_time_seconds{job="tuvalo", instance="healthy"}', values: '0x20 1200x20'}
+    alert_rule_test:
+      - alertname: TuvaloNodeRestarts
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {job: tuvalo, instance: faulty, severity: warning}
+            exp_annotations:
+              summary: The node has restarted at least three times in 30 minutes. Read its log.
+
+  - interval: 1m
+    input_series:
       - {series: 'tuvalo_node_stalling{instance="faulty"}', values: '0x28 1x10'}
       - {series: 'tuvalo_node_stalling{instance="healthy"}', values: '0x33 1 1 0x10'}
     alert_rule_test:
