@@ -16,7 +16,7 @@ A match that changed its codec has no single file without a second encode. The r
 ## Chromium's own HLS player
 
 It started a live match at 0:00. `EXT-X-START` and removing `EXT-X-PLAYLIST-TYPE` changed nothing, which were the first two guesses.
-Chromium takes every playlist without `EXT-X-MEDIA-SEQUENCE` for a finished one.
+Chromium takes every playlist without `EXT-X-MEDIA-SEQUENCE` for a finished one. Adding that tag to all playlists changed the bytes of released recordings, so only Chromium's live playlist has it.
 
 With that tag it started at the last three segments, and then played 6 of every 10 s: it reloads once per target duration, and keeps three segments of each reload.
 With a target of 4 s and segments of 2 s, it requested every segment. The target must stay at 10 s for other players, because a later GOP can be that long and the

@@ -103,10 +103,14 @@ func findShift(segments []protocol.Segment) (shift time.Duration) {
 
 // formatPlaylist returns the media playlist of RFC 8216. Lost frames are a segment like any
 // other, without EXT-X-GAP, so that a player reports them instead of skipping them.
-func formatPlaylist(tracks playlistTracks, segments []protocol.Segment, target time.Duration, isComplete bool) []byte {
-	// Without EXT-X-MEDIA-SEQUENCE, whose default is 0 anyway, Chromium takes a live playlist for a finished one.
-	playlist := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:0\n#EXT-X-PLAYLIST-TYPE:EVENT\n",
-		target/time.Second)
+func formatPlaylist(tracks playlistTracks, segments []protocol.Segment, key playlistKey, isComplete bool) []byte {
+	target, sequenceTag := hls.TargetDuration, ""
+	if key.hasShortTarget {
+		// Without EXT-X-MEDIA-SEQUENCE, whose default is 0 anyway, Chromium takes a live playlist for a finished one.
+		target, sequenceTag = findShortestTarget(segments), "#EXT-X-MEDIA-SEQUENCE:0\n"
+	}
+	playlist := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:%d\n%s#EXT-X-PLAYLIST-TYPE:EVENT\n",
+		target/time.Second, sequenceTag)
 	var initializedEpoch uint32
 	var previous protocol.Segment
 	var shift time.Duration
@@ -149,13 +153,7 @@ func newPlaylists(configs []protocol.StreamConfig, segments []protocol.Segment, 
 		if key.addsAudio && tracks.audioEpoch == 0 {
 			continue
 		}
-		lists[key] = sync.OnceValue(func() *document {
-			target := hls.TargetDuration
-			if key.hasShortTarget {
-				target = findShortestTarget(segments)
-			}
-			return newDocument(formatPlaylist(tracks, segments, target, isComplete))
-		})
+		lists[key] = sync.OnceValue(func() *document { return newDocument(formatPlaylist(tracks, segments, key, isComplete)) })
 	}
 	return lists
 }

@@ -138,12 +138,12 @@ func TestPlaylistOnlyGrowsInAnyOrderOfArrival(t *testing.T) {
 func TestPlaylistMarksGapsLossesAndEpochs(t *testing.T) {
 	index := regularFrames(20).buildIndex(cluster.FinalFloor, true, record.EpochSummary{Frames: newRanges(1, 20, 41, 45), Undeniable: newRanges(46, 46)},
 		record.EpochSummary{Frames: newRanges(1, 2), Ended: true, EndSequence: 2})
-	expected := `#EXTM3U #EXT-X-VERSION:6 #EXT-X-TARGETDURATION:10 #EXT-X-MEDIA-SEQUENCE:0 #EXT-X-PLAYLIST-TYPE:EVENT
+	expected := `#EXTM3U #EXT-X-VERSION:6 #EXT-X-TARGETDURATION:10 #EXT-X-PLAYLIST-TYPE:EVENT
 		#EXT-X-MAP:URI="1-1-init.mp4" #EXTINF:2.000000, 1-1-20-2000000.m4s
 		#EXT-X-DISCONTINUITY #EXTINF:0.500000, 1-41-45-4500000.m4s
 		#EXT-X-DISCONTINUITY #EXTINF:1.000000, 1-46-46-4500000.m4s
 		#EXT-X-DISCONTINUITY #EXT-X-MAP:URI="2-1-init.mp4" #EXTINF:0.200000, 2-1-2-1000200000.m4s #EXT-X-ENDLIST`
-	actual := string(formatPlaylist(playlistTracks{}, index.Segments, hls.TargetDuration, index.Complete))
+	actual := string(formatPlaylist(playlistTracks{}, index.Segments, playlistKey{}, index.Complete))
 	if actual != strings.Join(strings.Fields(expected), "\n")+"\n" {
 		t.Errorf("the playlist is:\n%s", actual)
 	}
