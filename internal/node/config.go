@@ -38,6 +38,8 @@ type Config struct {
 
 	TokenAudience string `help:"Value that the aud claim of a token must include, if it has one (default: tuvalo). Give all nodes the same value." placeholder:"NAME"`
 
+	StallingPercent uint8 `default:"20" help:"Share of CPU time that the host must withhold for the node to be slow and give up work; 0 for never." placeholder:"PERCENT"`
+
 	DrainTimeout time.Duration `default:"30s" help:"Exit with an error if a drain takes longer."`
 }
 

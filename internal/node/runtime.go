@@ -62,6 +62,9 @@ func New(role cluster.Role, config Config, logger *slog.Logger) (*Runtime, error
 	if config.DrainTimeout < 0 {
 		return nil, fmt.Errorf("--drain-timeout %v must not be negative", config.DrainTimeout)
 	}
+	if config.StallingPercent > 100 {
+		return nil, fmt.Errorf("--stalling-percent is %d; expected 0 to 100", config.StallingPercent)
+	}
 	if err := protocol.ValidateSite(config.Site); err != nil {
 		return nil, fmt.Errorf("--site: %w", err)
 	}
@@ -69,6 +72,7 @@ func New(role cluster.Role, config Config, logger *slog.Logger) (*Runtime, error
 		Self:          cluster.Node{ID: id, Role: role, Site: config.Site, Live: true},
 		DataDirectory: cmp.Or(config.DataDirectory, filepath.Join("tuvalo-data", id)),
 		Logger:        logger.With("node", id),
+		HostMonitor:   utilization.HostMonitor{StallingShare: float64(config.StallingPercent) / 100},
 		drainTimeout:  cmp.Or(config.DrainTimeout, defaultDrainTimeout),
 	}
 	if rt.Security, err = config.loadSecurity(role, rt.Logger); err != nil {

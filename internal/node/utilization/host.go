@@ -11,9 +11,8 @@ import (
 // journal/stalling-hosts.md has the measurements behind these values.
 const (
 	hostSampleInterval = 250 * time.Millisecond
-	// A host stalls if it has withheld stallingShare in the mean of hostSampleCount samples. The
+	// A host stalls if it has withheld HostMonitor.StallingShare in the mean of hostSampleCount samples. The
 	// ignoredSampleCount largest do not count, because a pause of any length is one sample.
-	stallingShare                       = 0.2
 	hostSampleCount, ignoredSampleCount = 20, 2
 	// hostProbation follows the last such mean, so that work does not return between two periods of stalls.
 	hostProbation = 30 * time.Second
@@ -29,7 +28,9 @@ type HostStatus struct {
 
 // HostMonitor measures a HostStatus. Its zero value reports a healthy host.
 type HostMonitor struct {
-	status atomic.Pointer[HostStatus]
+	// StallingShare must be set before Run. With 0, the host never counts as stalling.
+	StallingShare float64
+	status        atomic.Pointer[HostStatus]
 
 	// Run owns the remaining fields.
 	filter       WithheldFilter
@@ -94,7 +95,7 @@ func (m *HostMonitor) addSample(now time.Time, sample hostSample) {
 	for _, sample := range slices.Sorted(slices.Values(m.samples[:]))[:hostSampleCount-ignoredSampleCount] {
 		sum += sample
 	}
-	if sum >= stallingShare*(hostSampleCount-ignoredSampleCount) {
+	if m.StallingShare > 0 && sum >= m.StallingShare*(hostSampleCount-ignoredSampleCount) {
 		m.probationEnd = now.Add(hostProbation)
 	}
 	m.status.Store(&HostStatus{WithheldShare: m.filter.Share, IsStalling: now.Before(m.probationEnd)})

@@ -7,7 +7,7 @@ import (
 )
 
 func TestHostStallsAfterRepeatedLossesAndUntilItsProbationEnds(t *testing.T) {
-	var monitor HostMonitor
+	monitor, disabled := HostMonitor{StallingShare: 0.2}, HostMonitor{}
 	now := time.Now()
 	for index, step := range []struct {
 		share       float64
@@ -17,6 +17,10 @@ func TestHostStallsAfterRepeatedLossesAndUntilItsProbationEnds(t *testing.T) {
 		for range step.sampleCount {
 			now = now.Add(hostSampleInterval)
 			monitor.addSample(now, hostSample{withheld: 1, unexplained: step.share})
+			disabled.addSample(now, hostSample{withheld: 1, unexplained: step.share})
+		}
+		if disabled.GetStatus().IsStalling {
+			t.Fatalf("the host stalls after step %d with a StallingShare of 0", index)
 		}
 		if status := monitor.GetStatus(); status.IsStalling != step.isStalling {
 			t.Fatalf("status = %+v after step %d, %+v", status, index, step)
