@@ -208,3 +208,5 @@ above them. No run separated that from the new write plan. No viewer lost a fram
 The one viewer was again a joiner that started at a keyframe 1.3 s old, on the edge whose load generator fell behind. That host was losing about half of its time, so the new margin was evidently far below the 0.5 s that was meant.
 It came from the lateness of one timer, which misses short stalls and those of other cores. It now also follows the withheld share that the kernel reports. That has not run on several machines. The margin probably also
 caused the late first frames, so on such hosts the limits on frame loss and on the first frame conflict.
+
+The third run asks the same question of `f5419dce`, and whether that margin ends the joiners' losses. It has five spare edges and three spare machines of 4 cores, which the same ranking selects. The steadiest of the latter become origins.
