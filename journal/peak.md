@@ -210,3 +210,27 @@ It came from the lateness of one timer, which misses short stalls and those of o
 caused the late first frames, so on such hosts the limits on frame loss and on the first frame conflict.
 
 The third run asks the same question of `f5419dce`, and whether that margin ends the joiners' losses. It has five spare edges and three spare machines of 4 cores, which the same ranking selects. The steadiest of the latter become origins.
+
+**It was invalid, and by far the worst of the three.** It took 17 core-hours. The ranking did not help: machines that lost under 7% in it lost up to 29% in the run.
+
+| Figure | All 13 sites | Without site 10, which locates the cause and is no result |
+|---|---|---|
+| `fast_frame_loss`; `late`; the other eight counters | **285,184; 85;** 0 | 0; 0; 0 |
+| Frames that fast viewers missed; their worst freeze | **192,895; 21 s** | 0; 882 ms |
+| p99 frame age: headline, ranked, ending, starting | **242, 215,** 75, **227** ms | **136, 119,** 73, **124** ms |
+| Expectations that hold, of 23 | 12 | 14 |
+
+Nobody was refused, and all 866,731 frames were saved, with a p99 of up to 2.1 s outside faults. The median machine lost 9% of its CPU time, and the origins 10 to 24%.
+
+Site 10's machine lost 43 to 62% from 115 to 137 s, and was under 10% idle. Its load generator once did not run for 1.5 s. One of its relays had all its 2,290 viewers, since the other had been killed and restarted.
+At 119 s that relay asked viewers to move, and a second later it began to shed them. They went to other sites, so their video then came through the same machine's tunnel, which costs it more than loopback.
+Both relays then reported their inbound link, and the examples show freezes of 6 s on the other sites' relays. **So the collapse of a site that is short of CPU is not fixed for this method,** in which viewers share the CPU that they try to leave.
+On one machine, with viewers on other cores, [a site that lost 65%](stalling-relay.md) cost no fast frame. The collapse has not been reproduced there, so it is not known whether real viewers would suffer it.
+
+No joiner of the other twelve sites lost a frame, although one of their machines lost 29% over the run. Their p99 first frame was again about 1.1 s.
+
+What these three runs suggest for the next:
+
+- Reproduce site 10 on one machine first: both relays and their viewers on the same stalled cores, with the other sites behind a link that costs those cores time.
+- An edge machine needs more idle time than 8 cores leave beside 2,300 viewers. The stolen share changes within minutes, so spares that are chosen beforehand do not replace that.
+- The limits on frame age and saving failed whenever the origins and archive nodes lost over about a tenth of their time. All then stall at once, so moving work cannot help.
