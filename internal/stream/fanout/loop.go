@@ -55,7 +55,7 @@ func (l *loop) run() {
 }
 
 func (l *loop) shouldYield(now, handshakeDelay time.Duration) bool {
-	dueWait := l.table.queue.getDueWait(now)
+	dueWait := l.table.queue.getLongestWait(now, priorityDue)
 	return dueWait <= handshakeDelay || now-l.lastYieldTime > dueTimeSlice
 }
 

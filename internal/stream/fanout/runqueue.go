@@ -17,8 +17,6 @@ const (
 	priorityUrgent
 	// priorityDue is for a viewer whose planned write is due, or that is not playing.
 	priorityDue
-	// priorityKeyframe is for a due write that has a keyframe. It takes as long as three or four others.
-	priorityKeyframe
 	// priorityReduced is for a viewer whose link forces drops. That link's queue hides a short wait.
 	priorityReduced
 	// priorityEarly is for a viewer whose planned write is not due yet. It gets the CPU that is left.
@@ -32,8 +30,6 @@ const (
 	urgentAdvance = 100 * time.Millisecond
 	// urgentFrameAge leaves the rest of protocol.MaxFrameAge for a busy loop and the link.
 	urgentFrameAge = 700 * time.Millisecond
-	// keyframeDeferral is the wait after which priorityKeyframe is due.
-	keyframeDeferral = 30 * time.Millisecond
 	// maxDeferral is the wait after which priorityReduced is due. It lets reduced viewers absorb the seconds in which
 	// a core is slow. With a longer one they would take the wait for silence. See journal/frame-age-tail.md.
 	maxDeferral = 150 * time.Millisecond
@@ -47,7 +43,7 @@ const (
 )
 
 var dueOffsets = [priorityCount]time.Duration{
-	priorityUrgent: -urgentAdvance, priorityKeyframe: keyframeDeferral, priorityReduced: maxDeferral, priorityEarly: earlyDeferral,
+	priorityUrgent: -urgentAdvance, priorityReduced: maxDeferral, priorityEarly: earlyDeferral,
 }
 
 // slotIndex identifies a session within its loop.
@@ -124,15 +120,10 @@ func (r *runQueue) getLongestWait(now time.Duration, p priority) time.Duration {
 	return 0
 }
 
-// getDueWait returns how long the oldest due write has waited.
-func (r *runQueue) getDueWait(now time.Duration) time.Duration {
-	return max(r.getLongestWait(now, priorityDue), r.getLongestWait(now, priorityKeyframe))
-}
-
 // getLiveDelay returns how long frames now wait for the viewers that get all of them. An early
 // entry may have begun with an acknowledgement, so it counts only as far as the plan holds frames.
 func (r *runQueue) getLiveDelay(now time.Duration) time.Duration {
-	dueWait := r.getDueWait(now)
+	dueWait := r.getLongestWait(now, priorityDue)
 	return min(max(r.getLongestWait(now, priorityEarly), dueWait), dueWait+maxPlannedHold)
 }
 

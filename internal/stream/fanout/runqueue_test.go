@@ -51,16 +51,6 @@ func TestUrgentViewersDelayALiveOneByAtMostTheirAdvance(t *testing.T) {
 	requireOrder(t, &queue, 0, 1, 2)
 }
 
-func TestSmallWritesDelayAKeyframeByAtMostItsDeferral(t *testing.T) {
-	var queue runQueue
-	queue.push(0, 1, priorityKeyframe)
-	queue.push(0, 3, priorityReduced)
-	queue.push(keyframeDeferral-1, 0, priorityDue)
-	queue.push(keyframeDeferral+1, 2, priorityDue)
-	requireEqual(t, "delay", queue.getLiveDelay(2*keyframeDeferral), 2*keyframeDeferral)
-	requireOrder(t, &queue, 0, 1, 2, 3)
-}
-
 func TestSlotRunsOnceWithItsHighestPriority(t *testing.T) {
 	var queue runQueue
 	queue.push(0, 0, priorityEarly)

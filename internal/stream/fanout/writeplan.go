@@ -25,7 +25,7 @@ const maxPlannedSilence = 150 * time.Millisecond
 // canFollowPlan reports whether the session should run only for its planned writes. An early write
 // would use idle time, but the acknowledgements that it causes would delay the writes that are due.
 func (s *session) canFollowPlan() bool {
-	return s.phase == phasePlaying && s.kind == Viewers && s.class != classReduced && s.caughtUp && s.engine.status.Load().IsBusy &&
+	return s.phase == phasePlaying && s.class == classLive && s.caughtUp && s.engine.status.Load().IsBusy &&
 		!s.socket.IsBlocked() && !s.hasPendingWork() && s.subscriber.IsFull() && !s.subscriber.WaitsForAck()
 }
 
@@ -36,8 +36,6 @@ type writePlan struct {
 	endIndex, newFrameCount int64
 	// framesPerWrite is below maxFramesPerWrite if frames arrive too old for the longest hold.
 	framesPerWrite, maxFramesPerWrite int64
-	// keyframeDistance is the number of frames after the newest keyframe.
-	keyframeDistance int64
 	// arrivalAge is the recent mean age at which frames entered the ring.
 	arrivalAge time.Duration
 }
@@ -45,7 +43,6 @@ type writePlan struct {
 // advance takes Config.CoalesceDelay as fixedHold.
 func (p *writePlan) advance(snapshot *ring.Snapshot, fixedHold time.Duration) {
 	p.endIndex, p.newFrameCount = snapshot.EndIndex(), snapshot.EndIndex()-p.endIndex
-	p.keyframeDistance = p.endIndex - 1 - snapshot.KeyframeIndex
 	if newest := snapshot.GetFrame(p.endIndex - 1); newest != nil && p.newFrameCount > 0 {
 		age := min(max(newest.AppendTime-newest.CaptureTime, 0), targetWriteAge)
 		p.arrivalAge += (age - p.arrivalAge) / arrivalAgeMemory
@@ -62,9 +59,6 @@ func (p *writePlan) advance(snapshot *ring.Snapshot, fixedHold time.Duration) {
 func (p *writePlan) getPriority(index slotIndex, heldFrameCount int64) (_ priority, isPlanned bool) {
 	isPlanned = (p.endIndex+int64(index))%p.framesPerWrite < p.newFrameCount
 	if heldFrameCount >= p.maxFramesPerWrite || isPlanned && p.framesPerWrite == p.maxFramesPerWrite {
-		if p.keyframeDistance < heldFrameCount {
-			return priorityKeyframe, true
-		}
 		return priorityDue, true
 	}
 	return priorityEarly, isPlanned

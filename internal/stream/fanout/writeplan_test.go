@@ -73,12 +73,3 @@ func TestWritesOfAShorterHoldAreDueOnlyAfterTheLongestHold(t *testing.T) {
 		requireEqual(t, "isPlanned with three frames", isPlanned, true)
 	}
 }
-
-func TestDueWriteWithAKeyframeHasItsOwnPriority(t *testing.T) {
-	for keyframeIndex, expected := range map[int64]priority{-1: priorityDue, 6: priorityDue, 7: priorityKeyframe, 9: priorityKeyframe} {
-		var plan writePlan
-		plan.advance(&ring.Snapshot{Track: ring.Track{FirstIndex: 10}, FrameInterval: time.Second / 30, KeyframeIndex: keyframeIndex}, 0)
-		p, _ := plan.getPriority(0, 3)
-		requireEqual(t, fmt.Sprintf("priority of frames 7 to 9 with a keyframe at %d", keyframeIndex), p, expected)
-	}
-}
