@@ -68,8 +68,8 @@ The host delayed the first build more in every pair, so they overstate the gain.
 
 ## Keyframe bursts
 
-A write with a keyframe takes as long as three or four others, and in a popular match's burst every write behind it was late. It is now due 30 ms after them.
-A resumed viewer whose link is known to be fast also follows the plan at once, instead of after 2 s. The two changes were measured together, on top of
+A write with a keyframe takes as long as three or four others, and in a popular match's burst every write behind it was late. It was made due 30 ms after them.
+A resumed viewer whose link is known to be fast also followed the plan at once, instead of after 2 s. The two changes were measured together, on top of
 [the kernel's savings](kernel-time.md), with 5,400 viewers on 32 Zen 3 cores:
 
 | | Before | After |
@@ -82,6 +82,19 @@ A resumed viewer whose link is known to be fast also follows the plan at once, i
 
 The new build ran second in each pair while the machine became faster, so the gain is not proven. An earlier series was invalid, because the host withheld 25 to 49% of its time.
 **Both limits are now reached together:** the efficiency is 0.77 at a p99 of about 108 ms. Another order of service can therefore gain little.
+
+Alternating searches then gave that build 1,198 / 1,370 / 1,332 viewers per core, against 985 / 1,040 / 1,040 for `6194cdb`.
+
+**Both changes were reverted,** because they made a failover onto nearly full relays worse. These are runs of `crowded_failover`, whose kill moves 2,000 viewers. All but the first two runs with the changes alternated.
+
+| | Two earlier commits, two runs each | With the changes |
+|---|---|---|
+| Longest freeze, ms (limit 500) | 241 / 222 / 346 / 273 | 835 / 610 / 935 / 2,095 |
+| Frames missed | 0 | 0 / 0 / 0 / 408 |
+| Reconnections | 2,000 to 2,003 | 2,599 to 2,868 in three of them |
+
+The two were not separated. The further reconnections suggest that the survivors left some viewers without a write for their silence timeout.
+The mistake was to judge an order of service by `main_job` alone, where the phones absorb an overload.
 
 ## What failed
 
