@@ -17,29 +17,34 @@ import (
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
+
+	"tuvalo.example/spectator/audit/cluster"
 )
 
 // scenarioVariable names the scenario of a child process, which has its own network namespace.
 const scenarioVariable = "AUDIT_CHILD_SCENARIO"
 
 type scenario struct {
-	relayCount, archiveCount int
-	execute                  func(*run)
+	cluster cluster.Config
+	execute func(*run)
 }
 
 var scenarios = map[string]scenario{
-	"live":         {6, 3, runLiveScenario},
-	"origins":      {3, 3, runOriginScenario},
-	"coordinators": {2, 3, runCoordinatorScenario},
-	"archive":      {3, 3, runArchiveScenario},
-	"encoders":     {3, 3, runEncoderScenario},
-	"recovery":     {2, 4, runRecoveryScenario},
-	"abandonment":  {2, 3, runAbandonmentScenario},
-	"capacity":     {2, 3, runCapacityScenario},
-	"relays":       {3, 3, runRelayScenario},
-	"joins":        {4, 3, runJoinScenario},
-	"saving":       {2, 5, runSavingScenario},
-	"random":       {6, 4, runRandomScenario},
+	"live":         {cluster.Config{RelayCount: 6, ArchiveCount: 3}, runLiveScenario},
+	"origins":      {cluster.Config{RelayCount: 3, ArchiveCount: 3}, runOriginScenario},
+	"coordinators": {cluster.Config{RelayCount: 2, ArchiveCount: 3}, runCoordinatorScenario},
+	"archive":      {cluster.Config{RelayCount: 3, ArchiveCount: 3}, runArchiveScenario},
+	"encoders":     {cluster.Config{RelayCount: 3, ArchiveCount: 3}, runEncoderScenario},
+	"recovery":     {cluster.Config{RelayCount: 2, ArchiveCount: 4}, runRecoveryScenario},
+	"abandonment":  {cluster.Config{RelayCount: 2, ArchiveCount: 3}, runAbandonmentScenario},
+	"capacity":     {cluster.Config{RelayCount: 2, ArchiveCount: 3}, runCapacityScenario},
+	"relays":       {cluster.Config{RelayCount: 3, ArchiveCount: 3}, runRelayScenario},
+	"joins":        {cluster.Config{RelayCount: 4, ArchiveCount: 3}, runJoinScenario},
+	"saving":       {cluster.Config{RelayCount: 2, ArchiveCount: 5}, runSavingScenario},
+	"random":       {cluster.Config{RelayCount: 6, ArchiveCount: 4}, runRandomScenario},
+	"features":     {cluster.Config{RelayCount: 4, ArchiveCount: 3, HasIngest: true}, runFeatureScenario},
+	"catalog":      {cluster.Config{RelayCount: 2, ArchiveCount: 4}, runCatalogScenario},
+	"bucket":       {cluster.Config{RelayCount: 2, ArchiveCount: 4, HasStore: true, CoordinatorFlags: []string{"--object-store-after", "1s"}}, runCatalogScenario},
 }
 
 func main() {

@@ -28,13 +28,13 @@ const (
 // run is one scenario in progress.
 type run struct {
 	*cluster.Cluster
-	name    string
-	ctx     context.Context // Canceled when the scenario ends.
-	client  *wire.Client    // Has an admin token.
-	record  *record.Record
-	random  *rand.Rand // For the scenario's goroutine only.
-	clients sync.WaitGroup
-	matches []string // Those to replay. Guarded by record.Update.
+	name, directory string
+	ctx             context.Context // Canceled when the scenario ends.
+	client          *wire.Client    // Has an admin token.
+	record          *record.Record
+	random          *rand.Rand // For the scenario's goroutine only.
+	clients         sync.WaitGroup
+	matches         []string // Those to replay. Guarded by record.Update.
 }
 
 func runScenario(name, binary string, seed uint64) error {
@@ -43,13 +43,15 @@ func runScenario(name, binary string, seed uint64) error {
 		return err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	r := &run{name: name, ctx: ctx, record: &record.Record{Started: time.Now()}, random: rand.New(rand.NewPCG(seed, 0))}
-	r.Cluster = cluster.Start(cluster.Config{
-		Binary: binary, Directory: directory, RelayCount: scenarios[name].relayCount, ArchiveCount: scenarios[name].archiveCount,
-		ReportExit: func(nodeID, status string) {
-			r.expectResult("exit of "+nodeID, status, "signal: killed", "exit status 0")
-		},
-	})
+	r := &run{name: name, directory: directory, ctx: ctx, record: &record.Record{Started: time.Now()}, random: rand.New(rand.NewPCG(seed, 0))}
+	r.record.Matches = map[string]record.Match{}
+	config := scenarios[name].cluster
+	config.Binary, config.Directory = binary, directory
+	config.ReportExit = func(nodeID, status string) {
+		r.expectResult("exit of "+nodeID, status, "signal: killed", "exit status 0")
+	}
+	config.CoordinatorFlags = append(config.CoordinatorFlags, r.startWebhookReceiver()...)
+	r.Cluster = cluster.Start(config)
 	r.client = wire.NewClient(r.PublicURLs, r.SignToken("admin", "*", time.Hour), r.TLSConfig)
 	r.startStallDetectors()
 	if r.waitUntilRecovered("first start") {
@@ -57,7 +59,7 @@ func runScenario(name, binary string, seed uint64) error {
 	}
 	cancel()
 	r.clients.Wait()
-	cluster.Kill(r.Nodes...)
+	r.Close()
 	report, violationCount := check.FormatReport(r.record)
 	fmt.Printf("\n== %s, seed %d, %.0f s\n%s", name, seed, time.Since(r.record.Started).Seconds(), report)
 	if violationCount > 0 {
@@ -110,6 +112,11 @@ func (r *run) expectResult(name, actual string, expected ...string) {
 	r.addProbe(record.Probe{Name: name, Actual: actual, Expected: expected})
 }
 
+// expectFor is expectResult for a probe that the named check counts.
+func (r *run) expectFor(check, name, actual string, expected ...string) {
+	r.addProbe(record.Probe{Check: check, Name: name, Actual: actual, Expected: expected})
+}
+
 // beginInterval returns the function that ends the interval and appends it to intervals.
 func (r *run) beginInterval(intervals *[]record.Interval) (end func()) {
 	start := time.Now()
@@ -118,14 +125,20 @@ func (r *run) beginInterval(intervals *[]record.Interval) (end func()) {
 	}
 }
 
-// waitUntil polls getResult, and records a violation unless it returns expected within recoveryTimeout.
-func (r *run) waitUntil(name, expected string, getResult func() string) bool {
-	deadline := time.Now().Add(recoveryTimeout)
+// pollResult returns the result of getResult once it is expected, or once timeout has passed.
+func pollResult(timeout time.Duration, expected string, getResult func() string) string {
+	deadline := time.Now().Add(timeout)
 	result := getResult()
 	for result != expected && time.Now().Before(deadline) {
 		time.Sleep(200 * time.Millisecond)
 		result = getResult()
 	}
+	return result
+}
+
+// waitUntil polls getResult, and records a violation unless it returns expected within recoveryTimeout.
+func (r *run) waitUntil(name, expected string, getResult func() string) bool {
+	result := pollResult(recoveryTimeout, expected, getResult)
 	r.expectResult(name, result, expected)
 	return result == expected
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/audit/cluster"
+	"tuvalo.example/spectator/audit/record"
 )
 
 // runArchiveScenario loses, rolls back and corrupts disks while matches start, end and are replayed.
@@ -25,7 +26,7 @@ func runArchiveScenario(r *run) {
 	deleted.crash()
 	<-deleted.stopped
 	r.replayMatch("deleted", 0, 0, true)
-	deleted.history.Deleted = time.Now()
+	r.updateMatch("deleted", func(match *record.Match) { match.DeletionRequested = time.Now() })
 	restart := r.injectFault(faultKill, third)
 	r.expectResult("deletion of an ended match", r.client.CallAPI(http.MethodDelete, "/v1/matches/deleted", nil), "ok")
 	r.record.Update(func() {

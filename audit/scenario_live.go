@@ -22,7 +22,11 @@ func runLiveScenario(r *run) {
 	time.Sleep(6 * time.Second)
 	stopChurn, stopShortMatches := r.startChurn("headline"), r.startShortMatches()
 	stopCompetitor := r.repeatInBackground(400*time.Millisecond, func(int) {
-		_, code := r.client.RequestGrant("headline")
+		grant, code := r.client.RequestGrant("headline")
+		if code == "ok" { // A scheduling stall can silence the encoder. Without a successor, all later checks would fail.
+			successor := r.startEncoder(grant, highBitrateStream, cluster.ClientAddress)
+			r.record.Update(func() { publications[1] = successor })
+		}
 		r.addProbe(record.Probe{Name: "second encoder of headline", Actual: code, Expected: []string{"encoder_active", "unavailable"}, IsTimed: true})
 	})
 	for _, kind := range []fault{faultKill, faultPause, faultIsolate, faultPartitionNodes, faultDropOutbound, faultCongest, faultDrain} {

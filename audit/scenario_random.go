@@ -3,10 +3,12 @@
 package main
 
 import (
+	"slices"
 	"sync"
 	"time"
 
 	"tuvalo.example/spectator/audit/cluster"
+	"tuvalo.example/spectator/audit/record"
 )
 
 // reconnectTime exceeds the longest documented client backoff.
@@ -16,6 +18,7 @@ const reconnectTime = 9 * time.Second
 func runRandomScenario(r *run) {
 	steady := r.startMatch("steady", defaultStream, mixedAudience)
 	restarting := r.startMatch("restarting", defaultStream, mixedAudience)
+	delayed := r.startDelayedMatch("delayed")
 	lossyArchive, lossyCoordinator := r.Archives[r.random.IntN(len(r.Archives))], r.Coordinators[r.random.IntN(3)]
 	time.Sleep(2 * time.Second)
 	r.snapshotDisks(lossyArchive)
@@ -32,12 +35,38 @@ func runRandomScenario(r *run) {
 			restarting = r.startMatch("restarting", defaultStream, nil)
 		}
 	})
+	faults.Go(func() {
+		for time.Since(start) < duration {
+			time.Sleep(15 * time.Second)
+			delayed.crash()
+			delayed = r.startMatch("delayed", soundStream, audience{record.Fast: 1})
+		}
+	})
+	r.injectRandomFaults(duration, lossyArchive, lossyCoordinator, r.Coordinators, r.Origins, r.Relays, r.Archives)
+	faults.Wait()
+	r.waitUntilRecovered("random faults")
+	time.Sleep(reconnectTime)
+	endDegraded()
+	stopShortMatches()
+	time.Sleep(6 * time.Second)
+	stopChurn()
+	stopReplays()
+	r.finishScenario(steady, restarting, delayed)
+	r.crashCluster()
+	r.replayAllMatches()
+}
+
+// injectRandomFaults overlaps faults on the nodes of roles, and returns when all are healed. lossyArchive needs a snapshot.
+func (r *run) injectRandomFaults(duration time.Duration, lossyArchive, lossyCoordinator *cluster.Node, roles ...[]*cluster.Node) {
+	start := time.Now()
+	var faults sync.WaitGroup
+	defer faults.Wait()
 	busyUntil, locks := map[*cluster.Node]time.Duration{}, map[*cluster.Node]*sync.Mutex{}
-	for _, node := range r.Nodes {
+	for _, node := range slices.Concat(roles...) {
 		locks[node] = new(sync.Mutex)
 	}
 	for offset := time.Duration(0); offset < duration; offset += time.Duration(r.random.IntN(1600)) * time.Millisecond {
-		role := [][]*cluster.Node{r.Coordinators, r.Origins, r.Relays, r.Archives}[r.random.IntN(4)]
+		role := roles[r.random.IntN(len(roles))]
 		node := role[r.random.IntN(len(role))]
 		kinds := []fault{faultKill, faultKill, faultPause, faultPause, faultIsolate, faultPartitionNodes, faultPartitionStore, faultDropOutbound, faultCongest}
 		switch node {
@@ -61,15 +90,4 @@ func runRandomScenario(r *run) {
 			r.logStep("heal %s", node.ID)
 		})
 	}
-	faults.Wait()
-	r.waitUntilRecovered("random faults")
-	time.Sleep(reconnectTime)
-	endDegraded()
-	stopShortMatches()
-	time.Sleep(6 * time.Second)
-	stopChurn()
-	stopReplays()
-	r.finishScenario(steady, restarting)
-	r.crashCluster()
-	r.replayAllMatches()
 }

@@ -104,8 +104,11 @@ func (r *run) startViewers(ctx context.Context, match string, stream wire.Stream
 				options := wire.ViewerOptions{Class: class, RateKbps: stream.BitrateKbps * (30 + index%4*15) / 100, FirstRelayIndex: index % 2 * (index/2 + 1)}
 				options.SendsLinkRate = (index+index/4)%2 == 0 // Eight viewers cover each rate with and without it.
 				client := r.newScopedClient("watch", match)
-				if class == record.Shaped {
+				switch class {
+				case record.Shaped:
 					client.DialSocket = r.CreateShapedLink(options.RateKbps)
+				case record.Caster:
+					client = r.newScopedClient("watch undelayed", match)
 				}
 				history := client.WatchMatch(ctx, match, options)
 				r.record.Update(func() { r.record.Viewers = append(r.record.Viewers, history) })

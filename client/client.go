@@ -1,6 +1,8 @@
 // Package client publishes, watches and replays matches.
 //
 // Errors from the cluster wrap a *protocol.Error, whose Code names the cause.
+//
+// All connections obey HTTPS_PROXY and NO_PROXY, as [http.ProxyFromEnvironment] describes.
 package client
 
 import (
@@ -16,6 +18,8 @@ import (
 	"sync/atomic"
 
 	"tuvalo.example/spectator/internal/netio/httpapi"
+	"tuvalo.example/spectator/internal/netio/proxy"
+	"tuvalo.example/spectator/internal/session/transport"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -72,7 +76,16 @@ func New(options Options) (*Client, error) {
 		ticketClient: httpapi.NewClient(options.TLS.Clone()), replayClient: httpapi.NewClient(options.TLS.Clone()),
 	}
 	c.ticketClient.Transport.(*http.Transport).MaxConnsPerHost = maxTicketConnections
+	for _, httpClient := range []*http.Client{c.ticketClient, c.replayClient, c.priorityClient} {
+		proxy.ConfigureTransport(httpClient.Transport.(*http.Transport))
+	}
 	return c, nil
+}
+
+func (c *Client) newDriver() *transport.Driver {
+	driver := transport.NewDriver(c.options.TLS)
+	driver.SelectProxy = proxy.SelectForWebSocket
+	return driver
 }
 
 // Close releases idle connections to coordinators. Viewers and publishers continue.
@@ -145,7 +158,7 @@ func (c *Client) sendWithRetries(ctx context.Context, method, path, match string
 func (c *Client) sendWithToken(ctx context.Context, method, path, token string, body []byte, shouldRetry func(error) bool) (*http.Response, error) {
 	var response *http.Response
 	err := retryRequest(ctx, retryInterval, shouldRetry, func() (err error) {
-		response, err = c.sendToAny(ctx, method, path, token, body) //nolint:bodyclose // the caller closes it
+		response, err = c.sendToAny(ctx, c.coordinators, method, path, token, body) //nolint:bodyclose // the caller closes it
 		return err
 	})
 	return response, err
@@ -163,7 +176,11 @@ func (c *Client) postAction(ctx context.Context, match, action string, result an
 }
 
 func (c *Client) postWithToken(ctx context.Context, match, action, token string, result any) error {
-	response, err := c.sendToAny(ctx, http.MethodPost, "/v1/matches/"+match+"/"+action, token, nil) //nolint:bodyclose // ReadResponse closes it
+	return c.postToServers(ctx, c.coordinators, match, action, token, result)
+}
+
+func (c *Client) postToServers(ctx context.Context, servers *httpapi.ServerList, match, action, token string, result any) error {
+	response, err := c.sendToAny(ctx, servers, http.MethodPost, "/v1/matches/"+match+"/"+action, token, nil) //nolint:bodyclose // ReadResponse closes it
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"time"
 
 	"tuvalo.example/spectator/internal/netio/httpapi"
@@ -98,7 +99,7 @@ func (c *Client) Publish(ctx context.Context, match string, options PublishOptio
 		return nil, err
 	}
 	p.lifetime, p.handler.stop = context.WithCancelCause(context.WithoutCancel(ctx))
-	p.driver = transport.NewDriver(c.options.TLS)
+	p.driver = c.newDriver()
 	p.driver.DiscardsOnClose = true
 	p.session = publication.New(publication.Config{Grant: p.grant, Stream: options.Config, Token: token, Seed: rand.Uint64()}, p.driver, p.handler)
 	p.session.LimitResendBuffer(options.GetResendLimit)
@@ -152,8 +153,10 @@ func (p *Publisher) serveLookups(c *Client) {
 			return
 		case <-p.handler.lookups:
 		}
+		query := url.Values{"grant_id": {p.grant.ID}}
+		p.driver.Do(func(now time.Duration) { query[protocol.UnreachableParameter] = p.session.ListUnreachableOrigins(now) })
 		list, err := callWithHedging(p.lifetime, func(ctx context.Context) (list protocol.OriginList, err error) {
-			err = c.Call(ctx, http.MethodGet, "/v1/matches/"+p.grant.Match+"/origins?grant_id="+p.grant.ID, p.grant.Match, &list)
+			err = c.Call(ctx, http.MethodGet, "/v1/matches/"+p.grant.Match+"/origins?"+query.Encode(), p.grant.Match, &list)
 			return list, err
 		})
 		if err == nil {

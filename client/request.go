@@ -19,6 +19,8 @@ const (
 	retryInterval = 250 * time.Millisecond
 	// joinRetryInterval is longer, because joins are what overloads a server.
 	joinRetryInterval = 2 * time.Second
+	// relayTicketTimeout bounds the time for which a viewer's own relay delays its next request to the configured servers.
+	relayTicketTimeout = 2 * time.Second
 )
 
 // retryRequest repeats send for retryDuration while shouldRetry accepts its error. The
@@ -51,13 +53,15 @@ func (c *Client) addSite(path string) string {
 	return path + separator + protocol.SiteParameter + "=" + c.options.Site
 }
 
-// sendToAny sends a request to the coordinators. Those that a whole audience makes have the lower priority.
-func (c *Client) sendToAny(ctx context.Context, method, path, token string, body []byte) (*http.Response, error) {
+// sendToAny sends a request to servers. Those that a whole audience makes have the lower priority.
+func (c *Client) sendToAny(
+	ctx context.Context, servers *httpapi.ServerList, method, path, token string, body []byte,
+) (*http.Response, error) {
 	request := httpapi.Request{Client: c.priorityClient, Method: method, Path: path, Token: token, Body: body}
 	if request.IsFromAudience() {
 		request.Client, request.Path = c.ticketClient, c.addSite(path)
 	} else if !request.HasPriority() {
 		request.Client = c.replayClient
 	}
-	return c.coordinators.SendToAny(ctx, request)
+	return servers.SendToAny(ctx, request)
 }

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/session/subscription"
 	"tuvalo.example/spectator/internal/session/transport"
@@ -64,7 +65,7 @@ type ViewerStatus struct {
 	Relay           string
 	ConnectionCount int
 	Level           protocol.DeliveryLevel
-	// IsFull is true while the service has no room for the viewer, which keeps trying.
+	// IsFull is true while the service has no capacity for the viewer, which keeps trying.
 	IsFull bool
 	// WaitState is protocol.MatchScheduled or protocol.MatchInterrupted until the next frame, and otherwise empty.
 	WaitState protocol.MatchState
@@ -98,7 +99,7 @@ type queuedFrame struct {
 
 // Watch starts watching match. ctx bounds only this call.
 func (c *Client) Watch(ctx context.Context, match string, options WatchOptions) (*Viewer, error) {
-	v := &Viewer{driver: transport.NewDriver(c.options.TLS), frameArrived: make(chan struct{}, 1)}
+	v := &Viewer{driver: c.newDriver(), frameArrived: make(chan struct{}, 1)}
 	v.lifetime, v.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	context.AfterFunc(v.lifetime, func() {
 		v.Status() // keeps the last one
@@ -222,6 +223,9 @@ func (h *viewerHandler) refresh(c *Client, match string, renewTicket bool) strin
 	}
 	var ticket protocol.Ticket
 	err := c.postWithToken(h.lifetime, match, h.ticketAction, *token, &ticket)
+	if err != nil && protocol.AsError(err).Code == protocol.CodeUnavailable && h.fetchTicketFromRelay(c, match, *token, &ticket) {
+		err = nil
+	}
 	// The refusal of a token that the source could not replace in time is temporary.
 	isStale := token == cmp.Or(h.refusedToken, previous)
 	isTemporary := err != nil && (!isFinal(err) || isTokenError(err) && isStale)
@@ -239,6 +243,18 @@ func (h *viewerHandler) refresh(c *Client, match string, renewTicket bool) strin
 		}
 	})
 	return *token
+}
+
+// fetchTicketFromRelay reports whether the relay of the working connection has filled ticket. It can do so without coordinators.
+func (h *viewerHandler) fetchTicketFromRelay(c *Client, match, token string, ticket *protocol.Ticket) bool {
+	var status subscription.Status
+	if h.driver.Do(func(time.Duration) { status = h.session.Status() }); !status.Connected {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(h.lifetime, relayTicketTimeout)
+	defer cancel()
+	relay := httpapi.ServerList{URLs: []string{status.Endpoint.GetHTTPURL(protocol.SubscribePath)}}
+	return c.postToServers(ctx, &relay, match, h.ticketAction, token, ticket) == nil
 }
 
 // renewToken waits for the token source for at most renewalWaitTimeout.

@@ -1,4 +1,4 @@
-# From the repository root: docker build --file deploy/Dockerfile --tag tuvalo .
+# From the repository root: docker build --file deploy/Dockerfile --tag tuvalo:1.0.0 .
 
 FROM --platform=$BUILDPLATFORM golang:1.26 AS build
 WORKDIR /source
@@ -6,10 +6,7 @@ COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
 ARG TARGETARCH
-ARG VERSION
-RUN CGO_ENABLED=0 GOARCH=$TARGETARCH go build -trimpath -o /tuvalo \
-      -ldflags "-s -w -X tuvalo.example/spectator/internal/node/version.release=$VERSION" ./cmd/tuvalo \
-    && mkdir /data
+RUN CGO_ENABLED=0 GOARCH=$TARGETARCH go build -trimpath -ldflags '-s -w' -o /tuvalo ./cmd/tuvalo && mkdir /data
 
 FROM scratch
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/

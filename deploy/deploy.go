@@ -3,7 +3,11 @@ package deploy
 
 import (
 	_ "embed"
+	"errors"
+	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -57,13 +61,32 @@ type MissingSetting struct {
 // settings that it cannot read, such as all on systems other than Linux.
 func FindMissingSettings(sysctls fs.FS) (missing []MissingSetting) {
 	for _, setting := range listHostSettings() {
-		content, err := fs.ReadFile(sysctls, strings.ReplaceAll(setting.Name, ".", "/"))
+		content, err := fs.ReadFile(sysctls, setting.getPath())
 		if actual := strings.TrimSpace(string(content)); err == nil && !setting.isSatisfiedBy(actual) {
 			missing = append(missing, MissingSetting{setting, actual})
 		}
 	}
 	return missing
 }
+
+// ApplyMissingSettings writes the settings that FindMissingSettings reports for directory, and returns those that
+// it has written. It lowers no limit, and removes no word from a list.
+func ApplyMissingSettings(directory string) (applied []MissingSetting, err error) {
+	for _, setting := range FindMissingSettings(os.DirFS(directory)) {
+		if _, parseError := strconv.Atoi(setting.Value); parseError != nil {
+			words := strings.Fields(setting.ActualValue + " " + setting.Value)
+			setting.Value = strings.Join(slices.Compact(slices.Sorted(slices.Values(words))), " ")
+		}
+		if writeError := os.WriteFile(filepath.Join(directory, setting.getPath()), []byte(setting.Value), 0); writeError != nil {
+			err = errors.Join(err, fmt.Errorf("set %s = %s: %w", setting.Name, setting.Value, writeError))
+			continue
+		}
+		applied = append(applied, setting)
+	}
+	return applied, err
+}
+
+func (s HostSetting) getPath() string { return strings.ReplaceAll(s.Name, ".", "/") }
 
 // isSatisfiedBy takes a positive number as a minimum, and any other value as a set of required words.
 func (s HostSetting) isSatisfiedBy(actual string) bool {

@@ -3,10 +3,13 @@ package deploy
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"testing/fstest"
+
+	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
 func buildSysctls(values map[string]string) fstest.MapFS {
@@ -53,5 +56,16 @@ func TestEachSettingHasItsOwnReason(t *testing.T) {
 		if strings.LastIndex(setting.Reason, "Without it, ") != 0 {
 			t.Errorf("Reason of %s is %q; expected one comment that starts with \"Without it\"", setting.Name, setting.Reason)
 		}
+	}
+}
+
+func TestApplyingSettingsKeepsLargerLimitsAndOtherAlgorithms(t *testing.T) {
+	const algorithms, backlog, idle = "net.ipv4.tcp_allowed_congestion_control", "net.core.somaxconn", "net.ipv4.tcp_slow_start_after_idle"
+	directory := t.TempDir()
+	testenv.RequireNoError(t, os.CopyFS(directory, buildSysctls(map[string]string{backlog: "65535", idle: "1", algorithms: "reno dctcp"})))
+	testenv.RequireEqual(t, "the number of applied settings", len(testenv.Must(ApplyMissingSettings(directory))(t)), 2)
+	for name, expected := range map[string]string{backlog: "65535\n", idle: "0", algorithms: "bbr cubic dctcp reno"} {
+		content := testenv.Must(os.ReadFile(filepath.Join(directory, HostSetting{Name: name}.getPath())))(t)
+		testenv.RequireEqual(t, name, string(content), expected)
 	}
 }

@@ -25,7 +25,7 @@ type exportPlayback struct {
 }
 
 // serveExports saves matches with sound, B-frames, several epochs and a long pause. It returns their
-// cases for the MP4 file and for each HLS player, and a channel for the page's results.
+// cases for the files and for each HLS player, and a channel for the page's results.
 func serveExports(t *testing.T, mux *http.ServeMux, players ...string) (cases []exportPlayback, results <-chan []exportPlayback) {
 	for name, path := range map[string]string{"/shaka.js": shakaPath, "/hls.js": "../node_modules/hls.js/dist/hls.mjs"} {
 		if _, err := os.Stat(path); err != nil && !testenv.IsCI() {
@@ -53,6 +53,12 @@ func serveExports(t *testing.T, mux *http.ServeMux, players ...string) (cases []
 			cases = append(cases, playback)
 		}
 	}
+	vp8 := mediatest.EncodeVP8Clip(t, 2, mediatest.Opus)
+	publisher, pictures := saveClips(t, c, "vp8", vp8, vp8)
+	testenv.RequireNoError(t, publisher.Finish(testcluster.NewContext(t)))
+	cases = append(cases, exportPlayback{
+		Player: "native", URL: fetchReplayURLs(t, c, "vp8")[0] + "recording.webm", PictureCount: len(pictures), HasSound: true,
+	})
 	posted := make(chan []exportPlayback, 1)
 	mux.HandleFunc("/cases", func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(cases) })
 	mux.HandleFunc("POST /results", func(_ http.ResponseWriter, request *http.Request) {

@@ -93,6 +93,8 @@ func TestBrowserPagesWorkOnAPhoneWithTokens(t *testing.T) {
 	m.runScript("player.pause(); const position = player.shadowRoot.querySelector('[part=position]'); position.value = 0.2; position.dispatchEvent(new Event('change'))")
 	m.waitUntil("player.state === 'paused' && player.currentTime >= 0.2 && player.currentTime < player.statistics.endSeconds")
 
+	checkLinksFollowTheScope(m)
+
 	const markup = `<img id="injected" src="/icon.svg">`
 	openPage("/watch?match=" + url.QueryEscape(markup))
 	m.waitForText("title", markup)
@@ -130,4 +132,25 @@ func TestBrowserThatChecksCertificates(t *testing.T) {
 	acceptCertificate(testenv.Must(evaluateScript[string](browser, "player.querySelector('a').href"))(t))
 	browser.runActions(chromedp.Navigate(watchURL))
 	browser.waitUntil("player.state === 'playing'")
+}
+
+// checkLinksFollowTheScope needs a finished match. The pages must offer no link that the token cannot open.
+func checkLinksFollowTheScope(m *browserMatch) {
+	openPage := func(path string, scope auth.Scope) {
+		m.runActions(chromedp.Navigate(m.coordinatorURL + path + "#token=" + testenv.Must(m.cluster.MintToken(scope, auth.AnyMatch))(m.t)))
+	}
+	m.runActions(chromedp.EmulateViewport(320, 568))
+	openPage("/?state=ended", auth.ScopeWatch)
+	m.waitUntil(`document.querySelector('.card[href^="watch"] .badge')?.textContent === 'Ended'`)
+	// The accepted token's mark must not move its button into another row.
+	m.waitUntil("(({ dataset, offsetTop }) => dataset.verdict === 'accepted' && offsetTop < 30)(document.getElementById('open-token'))")
+
+	openPage("/publish?match=publish-only", auth.ScopePublish)
+	m.waitUntil("!start.disabled")
+	m.runScript("start.click()")
+	m.waitForText("status", "Live.")
+	m.waitUntil("watch.hidden")
+	m.runScript("finish.click()")
+	m.waitForText("status", "has ended")
+	m.waitUntil("replay.hidden")
 }

@@ -21,7 +21,7 @@ import (
 func TestDistantBrowserDrawsEveryFrameThroughRelayKillAndPause(t *testing.T) {
 	const roundTrip = 250 * time.Millisecond
 	// Without a GPU, Chromium needs 7 to 9 ms per picture on an idle host. On a slow host that time would make
-	// the page a slow viewer, which is not promised every frame. See journal/t14-distant-browser-on-busy-cores.md.
+	// the page a slow viewer, which is not promised every frame. See journal/bugs/t14-distant-browser-on-busy-cores.md.
 	const drawingTimeMs = 9
 	runInParallel(t, browserCoreCount)
 	linktest.RunIsolated(t, func() {

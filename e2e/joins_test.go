@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"testing"
 
@@ -107,6 +110,24 @@ func TestLateViewerGetsTheEndOfAMatchThatEndedWithoutCoordinators(t *testing.T) 
 	c.FindNode("coordinator-0").Kill()
 	testenv.RequireNoError(t, publisher.Stop(testcluster.NewContext(t)))
 	earlyViewer.Close()
+	requireEndForLateViewer(t, c, relayClient)
+}
+
+// The ticket stands for one from a snapshot that the coordinator had no time to replace.
+func TestLateViewerGetsTheEndThatACoordinatorRecordedJustBeforeItFailed(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
+	c := testcluster.Start(t, localcluster.Spec{Origins: 1, Relays: 1, Archives: 3})
+	publisher := c.StartMatch(t, "final", "--bitrate-kbps=300")
+	testcluster.StartViewer(t, c.Client, "final").Close()
+	outdated := testenv.Must(c.Client.GetTicket(t.Context(), "final"))(t)
+	testenv.RequireNoError(t, publisher.Stop(testcluster.NewContext(t)))
+	c.FindNode("coordinator-0").Kill()
+	requireEndForLateViewer(t, c, newFixedTicketClient(t, outdated))
+}
+
+// requireEndForLateViewer joins once no node hosts the match any more.
+func requireEndForLateViewer(t *testing.T, c *testcluster.Cluster, viewerClient *client.Client) {
+	t.Helper()
 	testenv.WaitUntil(t, testcluster.Timeout, func() error {
 		for _, id := range []string{"relay-0", "origin-0"} {
 			if count := readUnlabeledMetric(t, c.FindNode(id), "tuvalo_hosted_matches"); count > 0 {
@@ -116,11 +137,36 @@ func TestLateViewerGetsTheEndOfAMatchThatEndedWithoutCoordinators(t *testing.T) 
 		return nil
 	})
 	ctx := testcluster.NewContext(t)
-	viewer := testenv.Must(relayClient.Watch(ctx, "final", client.WatchOptions{}))(t)
+	viewer := testenv.Must(viewerClient.Watch(ctx, "final", client.WatchOptions{}))(t)
 	defer viewer.Close()
 	if _, err := viewer.ReadFrame(ctx); !errors.Is(err, io.EOF) {
 		t.Errorf("ReadFrame error = %v, expected the end of the match", err)
 	}
+}
+
+// A proxy takes the coordinator from the viewer alone, so that no renewal can precede its failure.
+func TestViewerOfAFailedCoordinatorLearnsOfASecondRelayFromItsFirst(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
+	c := testcluster.Start(t, localcluster.Spec{Archives: 3, Relays: 2})
+	c.StartMatch(t, "final", "--bitrate-kbps=300")
+	proxy := httptest.NewServer(httputil.NewSingleHostReverseProxy(testenv.Must(url.Parse(c.CoordinatorURLs()[0]))(t)))
+	defer proxy.Close()
+	viewerClient := testenv.Must(client.New(client.Options{Coordinators: []string{proxy.URL}}))(t)
+	first, second := c.FindNode("relay-0"), c.FindNode("relay-1")
+	second.Kill()
+	hasOnlyFirstRelay := func(ticket protocol.Ticket) bool { return len(ticket.Relays) == 1 && ticket.Relays[0].Node == first.ID }
+	waitForSnapshotTicket(t, c, hasOnlyFirstRelay)
+	viewer := testcluster.StartViewer(t, viewerClient, "final")
+	proxy.Close()
+	testenv.RequireNoError(t, c.Start(testcluster.NewContext(t)))
+	testenv.WaitUntil(t, testcluster.Timeout, func() error {
+		if readUnlabeledMetric(t, second, "tuvalo_fanout_standbys") == 0 {
+			return errors.New("the second relay has no standby")
+		}
+		return nil
+	})
+	first.Kill()
+	viewer.WaitForFrames(t, 30)
 }
 
 func TestFullRelayServesThePageAndSaysThatItIsFull(t *testing.T) {
@@ -139,7 +185,7 @@ func TestFullRelayServesThePageAndSaysThatItIsFull(t *testing.T) {
 	}
 	viewer.RequireEveryFrame(t, 5)
 
-	// Without a coordinator, the relay cannot learn that room has become free.
+	// Without a coordinator, the relay cannot learn that capacity has become free.
 	c.FindNode("coordinator-0").Kill()
 	viewer.Close()
 	testcluster.StartViewer(t, watcher, "final")

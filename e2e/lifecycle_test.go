@@ -183,15 +183,18 @@ func TestRelayServesAnOutdatedRouteWithoutCoordinators(t *testing.T) {
 // requireFrameWithoutCoordinator kills the only coordinator, and then watches the match "final" with the ticket outdated.
 func requireFrameWithoutCoordinator(t *testing.T, c *testcluster.Cluster, outdated protocol.Ticket) {
 	c.ListNodes(cluster.RoleCoordinator)[0].Kill()
-
-	issuer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		httpapi.WriteJSON(w, http.StatusOK, outdated)
-	}))
-	defer issuer.Close()
-	viewerClient := testenv.Must(client.New(client.Options{Coordinators: []string{issuer.URL}}))(t)
-	viewer := testenv.Must(viewerClient.Watch(t.Context(), "final", client.WatchOptions{Wait: true}))(t)
+	viewer := testenv.Must(newFixedTicketClient(t, outdated).Watch(t.Context(), "final", client.WatchOptions{Wait: true}))(t)
 	defer viewer.Close()
 	testenv.Must(viewer.ReadFrame(testcluster.NewContext(t)))(t)
+}
+
+// newFixedTicketClient returns a client whose only server answers every request with ticket.
+func newFixedTicketClient(t *testing.T, ticket protocol.Ticket) *client.Client {
+	issuer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		httpapi.WriteJSON(w, http.StatusOK, ticket)
+	}))
+	t.Cleanup(issuer.Close)
+	return testenv.Must(client.New(client.Options{Coordinators: []string{issuer.URL}}))(t)
 }
 
 // stopScheduledOrigins makes the match "final" start on other origins than it was scheduled on.

@@ -119,7 +119,7 @@ func TestMarkdownLinksToMissingFilesAndHeadingsAreFound(t *testing.T) {
 func TestMarkdownIndexesListEveryPage(t *testing.T) {
 	files := os.DirFS("..")
 	pages := readMarkdownPages(t, files)
-	for index, pattern := range map[string]string{"README.md": "docs/*.md", "journal/README.md": "journal/*.md"} {
+	for index, pattern := range map[string]string{"README.md": "docs/*.md", "journal/README.md": "journal/*/*.md"} {
 		for _, name := range testenv.Must(fs.Glob(files, pattern))(t) {
 			if name != index && !slices.Contains(pages[index].links, strings.TrimPrefix(name, path.Dir(index)+"/")) {
 				t.Errorf("%s has no link to %s", index, name)

@@ -47,7 +47,7 @@ func TestFullOriginsRefuseNewMatchesAndAcceptFailovers(t *testing.T) {
 		}
 		return nil
 	})
-	testenv.RequireErrorContains(t, readHandshakeResult(f.openSocket(t, url, &late)), "no room for a new match: match count 1,")
+	testenv.RequireErrorContains(t, readHandshakeResult(f.openSocket(t, url, &late)), "no capacity for a new match: match count 1,")
 
 	f.FindNode("origin-0").Kill()
 	for _, publisher := range publishers {

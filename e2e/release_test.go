@@ -17,6 +17,7 @@ import (
 	"strings"
 	"testing"
 
+	"tuvalo.example/spectator/internal/node/version"
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
@@ -48,10 +49,11 @@ func requireStandaloneBinary(t *testing.T, binary string) {
 
 func TestReleaseArchiveRunsWithoutTheCheckout(t *testing.T) {
 	checkout, installDirectory := cloneRepository(t), t.TempDir()
-	runInDirectory(t, checkout, "scripts/release.sh", "v9.9.9")
-	runInDirectory(t, filepath.Join(checkout, "dist"), "shasum", "--check", "tuvalo-v9.9.9.sha256")
+	runInDirectory(t, checkout, "scripts/release.sh")
+	prefix := "tuvalo-" + version.String()
+	runInDirectory(t, filepath.Join(checkout, "dist"), "shasum", "--check", prefix+".sha256")
 	for _, platform := range []string{"linux-amd64", "linux-arm64", "darwin-arm64"} {
-		name := "tuvalo-v9.9.9-" + platform
+		name := prefix + "-" + platform
 		runInDirectory(t, installDirectory, "tar", "-xf", filepath.Join(checkout, "dist", name+".tar.gz"))
 		requireValidLinks(t, filepath.Join(installDirectory, name))
 		system, architecture, _ := strings.Cut(platform, "-")
@@ -66,9 +68,9 @@ func TestReleaseArchiveRunsWithoutTheCheckout(t *testing.T) {
 	}
 	testenv.RequireNoError(t, os.RemoveAll(checkout))
 
-	binary := filepath.Join(installDirectory, "tuvalo-v9.9.9-"+runtime.GOOS+"-"+runtime.GOARCH, "tuvalo")
-	if output := runInDirectory(t, installDirectory, binary, "version"); !strings.HasPrefix(output, "tuvalo v9.9.9 ") {
-		t.Errorf("version = %q, expected v9.9.9", output)
+	binary := filepath.Join(installDirectory, prefix+"-"+runtime.GOOS+"-"+runtime.GOARCH, "tuvalo")
+	if output := runInDirectory(t, installDirectory, binary, "version"); !strings.HasPrefix(output, "tuvalo "+version.String()+" ") {
+		t.Errorf("version = %q, expected %s", output, version.String())
 	}
 	requireStandaloneBinary(t, binary)
 }
@@ -79,4 +81,37 @@ func TestReleaseByGoInstallRunsWithoutTheCheckout(t *testing.T) {
 	runInDirectory(t, checkout, "go", "install", "./cmd/tuvalo")
 	testenv.RequireNoError(t, os.RemoveAll(checkout))
 	requireStandaloneBinary(t, filepath.Join(installDirectory, "tuvalo"))
+}
+
+func TestReleaseImageBuildsFromTheDockerContext(t *testing.T) {
+	checkout, buildContext := cloneRepository(t), t.TempDir()
+	for _, inclusion := range regexp.MustCompile(`(?m)^!(.*)$`).FindAllStringSubmatch(readText(t, checkout, ".dockerignore"), -1) {
+		runInDirectory(t, checkout, "cp", "--recursive", "--parents", inclusion[1], buildContext)
+	}
+	buildCommand := regexp.MustCompile(`(?m)^RUN (.* go build .*) -o /tuvalo (\S+)`).FindStringSubmatch(readText(t, checkout, "deploy/Dockerfile"))
+	if buildCommand == nil {
+		t.Fatal("deploy/Dockerfile has no RUN instruction that builds /tuvalo")
+	}
+	runInDirectory(t, buildContext, "env", "TARGETARCH="+runtime.GOARCH, "sh", "-c", buildCommand[1]+" -o tuvalo "+buildCommand[2])
+	if output := runInDirectory(t, buildContext, "./tuvalo", "version"); !strings.HasPrefix(output, "tuvalo "+version.String()+" ") {
+		t.Errorf("version = %q, expected %s", output, version.String())
+	}
+}
+
+func TestReleasePackageHasTheVersionOfTheSource(t *testing.T) {
+	checkout, root := cloneRepository(t), testenv.Must(testenv.FindModuleRoot())(t)
+	testenv.RequireProgram(t, filepath.Join(root, "node_modules/.bin/vite"))
+	testenv.RequireNoError(t, os.Symlink(filepath.Join(root, "node_modules"), filepath.Join(checkout, "node_modules")))
+	runInDirectory(t, checkout, "npm", "run", "package")
+	testenv.Must(os.Stat(filepath.Join(checkout, "dist", "tuvalo-spectator-"+version.String()+".tgz")))(t)
+}
+
+// The module follows docs/go-client.md. GOPROXY=off proves that it needs no module beyond those of the checkout.
+func TestReleaseClientBuildsInAnotherModule(t *testing.T) {
+	module := t.TempDir()
+	const source = "package main\n\nimport \"tuvalo.example/spectator/client\"\n\nfunc main() { _, _ = client.New(client.Options{}) }\n"
+	testenv.RequireNoError(t, os.WriteFile(filepath.Join(module, "main.go"), []byte(source), 0o644))
+	runInDirectory(t, module, "go", "mod", "init", "backend.example/app")
+	runInDirectory(t, module, "go", "mod", "edit", "-replace", "tuvalo.example/spectator="+cloneRepository(t))
+	runInDirectory(t, module, "env", "GOPROXY=off", "GONOSUMDB=*", "go", "run", "-mod=mod", ".")
 }

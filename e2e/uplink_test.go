@@ -75,6 +75,29 @@ func TestPublisherWarnsAndFindsItsOriginAtANewAddress(t *testing.T) {
 	testenv.RequireNoError(t, publisher.Stop(testcluster.NewContext(t))) // fails unless every frame is saved
 }
 
+// The coordinators hear both origins throughout, so only the publisher can know that it needs a third.
+func TestPublisherGetsAThirdOriginIfOneIsUnreachableAndTheOtherIsNearlyBlocked(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
+	linktest.RunIsolated(t, func() {
+		c := testcluster.Start(t, localcluster.Spec{Origins: 3, Archives: 3})
+		for id, rateKbps := range map[string]float64{"origin-0": 60, "origin-1": 0} {
+			profile := link.Profile{RTT: 10 * time.Millisecond, Queue: 50 * time.Millisecond, Steps: []link.Step{
+				{Duration: 4 * time.Second, RateKbps: 8000}, {Duration: time.Hour, RateKbps: rateKbps},
+			}}
+			linktest.ShapePorts(t, kernellink.Config{Profile: profile, IsUplink: true}, c.FindNode(id).Public.Port)
+		}
+		publisher := c.StartMatch(t, "final", "--bitrate-kbps=1500")
+		testenv.WaitUntil(t, testcluster.Timeout, func() error {
+			if output := readText(t, publisher.LogPath); !strings.Contains(output, "the active origin is origin-2") {
+				return fmt.Errorf("tuvalo publish printed %q; expected a move to origin-2", output)
+			}
+			return nil
+		})
+		testcluster.StartViewer(t, c.Client, "final").WaitForFrames(t, 30)
+		testenv.RequireNoError(t, publisher.Stop(testcluster.NewContext(t))) // fails unless every frame is saved
+	})
+}
+
 func TestPublisherLeavesAnOriginWhosePathIsSlow(t *testing.T) {
 	runInParallel(t, clusterCoreCount)
 	linktest.RunIsolated(t, func() {

@@ -22,10 +22,10 @@ type Ticket struct {
 	Route string `json:"route"`
 	// Relays are the candidates in the order in which to try them.
 	Relays []Endpoint `json:"relays"`
-	// Full is true if no relay has room for a new viewer. A viewer without a picture
+	// Full is true if no relay has capacity for a new viewer. A viewer without a picture
 	// then dials none of them, and asks for another ticket after a backoff.
 	Full bool `json:"full,omitempty"`
-	// Stale is true if the issuer has not heard from a quorum of coordinators recently, so that the match may have
+	// Stale is true if the issuer has had no contact with a quorum of coordinators recently, so that the match may have
 	// ended, or the ID may name another. A viewer renews such a ticket while no frame arrives.
 	Stale bool `json:"stale,omitempty"`
 	// State is MatchScheduled or MatchInterrupted if the viewer has to wait, and otherwise empty.
@@ -53,6 +53,9 @@ type Grant struct {
 	// Delay is the match's spectator delay.
 	Delay Milliseconds `json:"delay_ms,omitempty"`
 }
+
+// UnreachableParameter of GET /v1/matches/{match}/origins names an origin that does not answer the encoder. It may be repeated.
+const UnreachableParameter = "unreachable"
 
 // OriginList answers GET /v1/matches/{match}/origins with the current addresses of the match's origins.
 type OriginList struct {

@@ -31,7 +31,7 @@ type Subscribe struct {
 	// Standby, which requires Paused, only authenticates the connection. The relay neither
 	// fetches the match nor reserves capacity until Resume.
 	Standby bool `json:"standby,omitempty"`
-	// SecondStandby gives up its room to the first standbys of other viewers.
+	// SecondStandby gives up its capacity to the first standbys of other viewers.
 	SecondStandby bool `json:"second_standby,omitempty"`
 	// Undelayed, from a child relay, asks for the stream without its spectator delay. A viewer's token decides instead.
 	Undelayed bool `json:"undelayed,omitempty"`
@@ -41,6 +41,8 @@ type Subscribe struct {
 	// frames. A viewer that moves to another relay closes the standby, so it is never stale.
 	Relay      string       `json:"relay,omitempty"`
 	ClientTime Microseconds `json:"client_time_us"`
+	// AcceptsRebalancing is true if a change of relay costs the viewer no frame, so that a healthy relay may request one.
+	AcceptsRebalancing bool `json:"accepts_rebalancing,omitempty"`
 }
 
 // Accept answers Subscribe or Publish. Its two times are the first clock sample.
@@ -66,7 +68,7 @@ type Accept struct {
 type EncoderStatus struct {
 	// Epoch is the highest epoch that the origin has seen.
 	Epoch uint32 `json:"epoch"`
-	// Publishing is true while that epoch's encoder is connected, is heard and has not stalled.
+	// Publishing is true while that epoch's encoder is connected, is reporting and has not stalled.
 	Publishing    bool         `json:"publishing"`
 	LastTimestamp Microseconds `json:"last_timestamp_us"`
 	// ConnectedEpoch is the highest epoch whose encoder is known to have connected to this process.
@@ -305,7 +307,7 @@ type Bitrate struct {
 // OriginStatus tells a publisher what it needs to choose between origins. It is
 // sent when it changes.
 type OriginStatus struct {
-	// HasRoots is true if the origin hears from at least one relay.
+	// HasRoots is true if the origin has contact with at least one relay.
 	HasRoots bool `json:"has_roots,omitempty"`
 	// RootsIdle is true if there are such relays and none of them receives frames.
 	// RootsNewest is then the newest frame that any has.

@@ -31,7 +31,7 @@ const (
 	// MaxTime bounds every timestamp and clock reading. It keeps them exact in
 	// JavaScript, and their sums within time.Duration.
 	MaxTime = maxWireTime * time.Microsecond
-	// MaxSequence is the highest sequence of a frame. It leaves room for the sequence after the last.
+	// MaxSequence is the highest sequence of a frame. It leaves space for the sequence after the last.
 	MaxSequence uint32 = 1<<32 - 2
 	// MinKeyframeSpacing is the least time between two requested keyframes of a match.
 	MinKeyframeSpacing = 500 * time.Millisecond

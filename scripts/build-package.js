@@ -1,6 +1,8 @@
 // Builds the npm package of the player and the publisher, and packs it.
 //
 //   npm run package -- [VERSION] [OUTPUT_DIRECTORY]
+//
+// VERSION defaults to that of the source tree.
 
 import { execFileSync } from 'node:child_process';
 import { copyFileSync, mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
@@ -11,8 +13,9 @@ import { build } from 'vite';
 
 const ENTRY_NAMES = ['player', 'publisher'];
 const SCRIPT_NAMES = ['player-worker', 'timer-worker', 'capture-worklet'];
+const RELEASE_VERSION = readFileSync('internal/node/version/release.txt', 'utf8').trim();
 
-const [version = '0.0.0', outputDirectory = 'dist'] = argv.slice(2);
+const [version = RELEASE_VERSION, outputDirectory = 'dist'] = argv.slice(2);
 const sourceDirectory = resolve('web/static');
 const stagingDirectory = mkdtempSync(join(tmpdir(), 'tuvalo-package-'));
 

@@ -265,9 +265,12 @@ func (p *pair) HandleKeyframeRequest()                  { p.recordEffect("keyfra
 func (p *pair) HandleBitrate(targetKbps int)            { p.recordEffect("bitrate", targetKbps) }
 func (p *pair) HandleSaved(saved protocol.Saved)        { p.recordEffect("saved", saved.First, saved.Last) }
 func (p *pair) HandleGap(first, last uint32)            { p.recordEffect("gap", first, last) }
-func (p *pair) RequestOrigins()                         { p.recordEffect("request origins") }
 func (p *pair) HandleConnectionError(reason string)     { p.recordEffect("connectionerror", reason != "") }
 func (p *pair) HandleSaveError(reason string)           { p.recordEffect("saveerror", reason) }
+
+func (p *pair) RequestOrigins() {
+	p.recordEffect(strings.Join(append([]string{"request origins"}, p.publisher.ListUnreachableOrigins(p.Now)...), " "))
+}
 
 func (p *pair) HandleChunk(now time.Duration, chunk *protocol.Chunk) error {
 	p.recordEffect("chunk", chunk.Sequence, "age", now.Microseconds()-chunk.CaptureTime.Microseconds())

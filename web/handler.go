@@ -94,7 +94,7 @@ type pageLayout struct {
 
 // renderPage puts everything but the player into the document. A second request beside the player's would
 // wait three round trips for its own connection, and the document's bytes open the congestion window for
-// the player. journal/page-bundles.md has the measurements.
+// the player. journal/decisions/page-bundles.md has the measurements.
 func (l pageLayout) renderPage(current page) (*resource, error) {
 	script, scriptErr := bundle{
 		entryPath: "static/pages/" + current.Name + ".js", rootURL: "./", worker: "timer", playerURL: l.playerURL,

@@ -110,6 +110,11 @@ func (p *pair) runCommand(command string, arguments []string) {
 		p.FindOpen(arguments[0]).Reset()
 	case "deliver": // NODE KIND AGE, as one message of 100 bytes
 		p.FindOpen(arguments[0]).Send(p.newChunk(kindsByName[arguments[1]], testenv.Must(time.ParseDuration(arguments[2]))(p.T)))
+	case "deliver-part": // NODE AGE INDEX COUNT, as one of a keyframe's chunks
+		chunk := p.newChunk(protocol.Keyframe, testenv.Must(time.ParseDuration(arguments[1]))(p.T))
+		chunk.Offset = chunk.FrameSize * uint32(testenv.Must(strconv.Atoi(arguments[2]))(p.T))
+		chunk.FrameSize *= uint32(testenv.Must(strconv.Atoi(arguments[3]))(p.T))
+		p.FindOpen(arguments[0]).Send(chunk)
 	case "announce-deadline": // NODE REMAINING_TIME
 		remainingTime := testenv.Must(time.ParseDuration(arguments[1]))(p.T)
 		p.FindOpen(arguments[0]).Send(&protocol.Deadline{Time: p.Now + remainingTime})
@@ -162,6 +167,9 @@ func (p *pair) runCommand(command string, arguments []string) {
 	case "answer-ping-after": // NODE ROUND_TRIP, as if the Ping had been sent that long ago
 		sentAt := p.Now - testenv.Must(time.ParseDuration(arguments[1]))(p.T)
 		p.FindOpen(arguments[0]).Send(&protocol.Pong{ClientTime: sentAt, ServerTime: sentAt})
+	case "answer-ping-stalled": // NODE STALL, as if the Ping had waited that long at the relay
+		sentAt := p.Now - testenv.Must(time.ParseDuration(arguments[1]))(p.T)
+		p.FindOpen(arguments[0]).Send(&protocol.Pong{ClientTime: sentAt, ServerTime: p.Now})
 	case "receive": // NODE TYPE JSON
 		message := map[string]protocol.Message{
 			"Bitrate": &protocol.Bitrate{}, "Delivery": &protocol.Delivery{}, "StreamConfig": &protocol.StreamConfig{},

@@ -61,7 +61,7 @@ func (c *checker) checkSavedGaps() {
 func (c *checker) checkDisks() {
 	for _, scan := range c.Scans {
 		for _, encoder := range c.Encoders {
-			if !encoder.Deleted.IsZero() && scan.Time.After(encoder.Deleted) {
+			if c.mayBeDeleted(encoder.Match, scan.Time) {
 				continue
 			}
 			for _, frame := range listSavedFrames(encoder, scan.Time) {
@@ -77,7 +77,14 @@ func (c *checker) checkDisks() {
 // listDueFrames returns the frames of the replay's range that were saved before it started.
 func (c *checker) listDueFrames(replay *record.Replay) (frames []record.Frame) {
 	for _, encoder := range c.encodersByMatch[replay.Match] {
-		frames = append(frames, listSavedFrames(encoder, replay.Started)...)
+		deadline := replay.Started
+		if encoder.Delay > 0 {
+			deadline = deadline.Add(-encoder.Delay - maxFrameAge)
+			if overlapsAny(c.Degraded, deadline, replay.Stopped) {
+				continue // Restarted archive nodes release no frame for the length of the delay.
+			}
+		}
+		frames = append(frames, listSavedFrames(encoder, deadline)...)
 	}
 	offsets := map[uint32]int64{} // What the replay added to each epoch's timestamps.
 	for _, frame := range replay.Frames {
@@ -132,7 +139,7 @@ func (c *checker) checkReplayExtent(replay *record.Replay, received map[record.F
 // checkReplayAvailability also requires that a permitted failure does not deny that saved frames exist.
 func (c *checker) checkReplayAvailability() {
 	for _, replay := range c.Replays {
-		if len(c.listDueFrames(replay)) == 0 {
+		if len(c.listDueFrames(replay)) == 0 || c.mayBeDeleted(replay.Match, replay.Stopped) {
 			continue
 		}
 		c.checkedCount++

@@ -33,8 +33,13 @@ var checks = []struct {
 	{"slow_frame_age", "frames", (*checker).checkSlowFrameAge},
 	{"shaped_frame_age", "frames", (*checker).checkShapedFrameAge},
 	{"fast_viewer", "windows", (*checker).checkFastViewers},
+	{"sound", "windows", (*checker).checkSound},
+	{"timed_events", "events", (*checker).checkTimedEvents},
 	{"slow_progress", "viewers", (*checker).checkSlowProgress},
 	{"base_layer", "frames", (*checker).checkBaseLayer},
+	{"declared_tracks", "frames", (*checker).checkDeclaredTracks},
+	{"spectator_delay", "subjects", (*checker).checkDelay},
+	{"revocation", "subjects", (*checker).checkRevocations},
 	{"match_end", "viewers", (*checker).checkMatchEnd},
 	{"ended_match", "queries", (*checker).checkEndQueries},
 	{"client_errors", "clients", (*checker).checkClientErrors},
@@ -48,7 +53,15 @@ var checks = []struct {
 	{"saved_on_disks", "frames", (*checker).checkDisks},
 	{"replay_complete", "replays", (*checker).checkReplayContents},
 	{"replay_available", "replays", (*checker).checkReplayAvailability},
-	{"responses", "probes", (*checker).checkProbes},
+	{"stable_files", "downloads", (*checker).checkDownloads},
+	{"deletion", "requests", (*checker).checkDeletions},
+	{"lists", "lists", (*checker).checkListings},
+	{"webhooks", "matches", (*checker).checkWebhooks},
+	{"rtmp", "probes", func(c *checker) { c.checkProbes("rtmp") }},
+	{"retention", "probes", func(c *checker) { c.checkProbes("retention") }},
+	{"backup", "probes", func(c *checker) { c.checkProbes("backup") }},
+	{"object_store", "probes", func(c *checker) { c.checkProbes("object_store") }},
+	{"responses", "probes", func(c *checker) { c.checkProbes("") }},
 }
 
 type checker struct {
@@ -89,6 +102,9 @@ func FormatReport(history *record.Record) (report string, violationCount int) {
 	fmt.Fprintf(&text, "%d requests with link_kbps; activations by reason: %v\n", linkRateCount, activationCounts)
 	for _, check := range checks {
 		r := evaluateCheck(history, check.evaluate)
+		if r.checkedCount == 0 && len(r.violations) == 0 {
+			continue
+		}
 		fmt.Fprintf(&text, "%-17s %8d %-11s %6d violations %6d excused %6d invalid\n",
 			check.name, r.checkedCount, check.unit, len(r.violations), len(r.excused), len(r.invalid))
 		writeExamples(&text, "violation", r.violations)
@@ -146,8 +162,11 @@ func (c *checker) findSourceFrame(match string, id record.FrameID) *record.Frame
 	return nil
 }
 
-func (c *checker) checkProbes() {
+func (c *checker) checkProbes(check string) {
 	for _, probe := range c.Probes {
+		if probe.Check != check {
+			continue
+		}
 		c.checkedCount++
 		add := c.addViolation
 		if probe.IsTimed {
@@ -172,7 +191,11 @@ func (c *checker) checkClientErrors() {
 		}
 	}
 	for _, viewer := range c.Viewers {
-		checkErrors(viewer.Stopped, fmt.Sprintf("%s viewer of %s", viewer.Class, viewer.Match), viewer.Errors)
+		var permitted []string
+		if !viewer.Revocation.Start.IsZero() {
+			permitted = []string{"revoked"}
+		}
+		checkErrors(viewer.Stopped, fmt.Sprintf("%s viewer of %s", viewer.Class, viewer.Match), viewer.Errors, permitted...)
 	}
 	for match, encoders := range c.encodersByMatch {
 		for index, encoder := range encoders {

@@ -42,8 +42,9 @@ func newFixture() fixture {
 	replay := &record.Replay{Match: "m", Started: getTime(62), Frames: slices.Clone(encoder.Frames), FrameCount: frameCount}
 	return fixture{&record.Record{
 		Started: getTime(0), Encoders: []*record.Encoder{encoder}, Viewers: []*record.Viewer{viewer}, Replays: []*record.Replay{replay},
-		Scans:  []record.DiskScan{{Time: getTime(62), CopyCounts: map[string]map[record.StoredFrame]int{"m": copyCounts}}},
-		Probes: []record.Probe{{Actual: "ok", Expected: []string{"ok"}}},
+		Scans:   []record.DiskScan{{Time: getTime(62), CopyCounts: map[string]map[record.StoredFrame]int{"m": copyCounts}}},
+		Catalog: newCatalog(),
+		Probes:  []record.Probe{{Actual: "ok", Expected: []string{"ok"}}},
 	}, encoder, viewer, replay}
 }
 
@@ -67,22 +68,31 @@ func (f fixture) addRetransmittedRequests(count int) {
 // defects maps each check to changes that it must detect.
 var defects = map[string]map[string]func(fixture){
 	"exact_bytes": {
-		"changed payload":          func(f fixture) { f.viewer.Frames[5].Checksum++ },
-		"changed replay timestamp": func(f fixture) { f.replay.Frames[5].Timestamp++ },
-		"unpublished frame":        func(f fixture) { f.viewer.Frames[5].Epoch++ },
+		"changed payload":             func(f fixture) { f.viewer.Frames[5].Checksum++ },
+		"changed replay timestamp":    func(f fixture) { f.replay.Frames[5].Timestamp++ },
+		"changed presentation offset": func(f fixture) { f.viewer.Frames[5].PresentationOffset++ },
+		"unpublished frame":           func(f fixture) { f.viewer.Frames[5].Epoch++ },
 	},
 	"decodable": {
-		"missing reference":       func(f fixture) { f.dropViewerFrames(3) },
+		"missing reference": func(f fixture) { f.dropViewerFrames(3) },
+		"T2 frame without its T1 frame": func(f fixture) {
+			f.viewer.Frames[2].Kind, f.viewer.Frames[2].Reference = record.T2, 2
+			f.viewer.Frames = f.viewer.Frames[:3]
+			f.dropViewerFrames(2)
+		},
 		"missing keyframe":        func(f fixture) { f.dropReplayFrames(0, 1) },
 		"no keyframe after reset": func(f fixture) { f.viewer.ResetIndexes = []int{7} },
 	},
 	"ordered": {
 		"duplicate":       func(f fixture) { f.viewer.Frames[6] = f.viewer.Frames[5] },
+		"duplicate audio": func(f fixture) { f.convertT1Frames(record.Audio); f.viewer.Frames[7] = f.viewer.Frames[5] },
 		"lower epoch":     func(f fixture) { f.viewer.Frames[0].Epoch = 2 },
 		"lower timestamp": func(f fixture) { f.viewer.Frames[6].Timestamp = 0 },
 	},
 	"frame_age": {
-		"late frame": func(f fixture) { f.viewer.Frames[0].Time = getTime(2.01) },
+		"late frame":         func(f fixture) { f.viewer.Frames[0].Time = getTime(2.01) },
+		"late delayed frame": func(f fixture) { f.delayMatch(); f.viewer.Frames[0].Time = getTime(7.01) },
+		"delayed caster":     func(f fixture) { f.delayMatch(); f.viewer.Class = record.Caster },
 		"stall after the arrival": func(f fixture) {
 			f.viewer.Frames[0].Time, f.Stalls = getTime(2.01), []record.Interval{getInterval(2.1, 2.3)}
 		},
@@ -184,10 +194,71 @@ var defects = map[string]map[string]func(fixture){
 		"frames before from": func(f fixture) { f.replay.From = 9e6 },
 	},
 	"replay_available": {
-		"required replay fails":  func(f fixture) { f.replay.Failure, f.replay.MustSucceed = "unavailable", true },
+		"required replay fails": func(f fixture) { f.replay.Failure, f.replay.MustSucceed = "unavailable", true },
+		"unknown before the deletion": func(f fixture) {
+			f.replay.Failure, f.replay.Stopped = "unknown_match", getTime(63)
+			f.deleteMatch("m", 64)
+		},
 		"saved match is unknown": func(f fixture) { f.replay.Failure = "unknown_match" },
 	},
-	"responses": {"unexpected result": func(f fixture) { f.Probes[0].Actual = "forbidden" }},
+	"sound": {"two losses in 30": func(f fixture) { f.convertT1Frames(record.Audio); f.dropViewerFrames(200, 258) }},
+	"timed_events": {
+		"missing event": func(f fixture) { f.convertT1Frames(record.TimedEvent); f.dropViewerFrames(200) },
+		"missing event of a slow viewer": func(f fixture) {
+			f.convertT1Frames(record.TimedEvent)
+			f.dropViewerFrames(200)
+			f.viewer.Class = record.Slow
+		},
+	},
+	"declared_tracks": {
+		"T2 frames": func(f fixture) { f.convertT1Frames(record.T2); f.viewer.Class = record.VideoOnly },
+		"audio":     func(f fixture) { f.convertT1Frames(record.Audio); f.viewer.Class = record.VideoOnly },
+	},
+	"spectator_delay": {
+		"early frame":  func(f fixture) { f.delayMatch(); f.viewer.Frames[0].Time = getTime(4.99) },
+		"early replay": func(f fixture) { f.delayMatch(); f.replay.Frames[0].Time = getTime(4.99) },
+		"early End":    func(f fixture) { f.delayMatch(); f.viewer.Stopped = getTime(64.9) },
+		"failed probe": failProbe("spectator_delay"),
+	},
+	"revocation": {
+		"relay that returned over 1 s ago": func(f fixture) {
+			f.viewer.Revocation = getInterval(56, 56.9)
+			f.addFault("", record.Unreachable, 55, 58.9)
+		},
+		"frames after 3 s": func(f fixture) { f.viewer.Revocation = getInterval(56, 56.9) },
+		"failed probe":     failProbe("revocation"),
+	},
+	"stable_files": {"changed file": func(f fixture) { f.Downloads[1].Checksum++ }},
+	"deletion": {
+		"replay":      func(f fixture) { f.deleteMatch("m", 56) },
+		"download":    func(f fixture) { f.deleteMatch("d", 60) },
+		"list":        func(f fixture) { f.deleteMatch("a", 68) },
+		"description": func(f fixture) { f.deleteMatch("a", 69.9); f.Listings[0].IsDescription = true },
+	},
+	"lists": {
+		"omitted match":    func(f fixture) { f.Listings[0].Entries = f.Listings[0].Entries[:1] },
+		"repeated match":   func(f fixture) { f.Listings[0].Entries = append(f.Listings[0].Entries, f.Listings[0].Entries[1]) },
+		"order of IDs":     func(f fixture) { slices.Reverse(f.Listings[0].Entries) },
+		"order of ends":    func(f fixture) { f.Listings[0].IsNewestFirst = true },
+		"other prefix":     func(f fixture) { f.Listings[0].Prefix = "a" },
+		"before the range": func(f fixture) { f.Listings[0].Since = getTime(11) },
+		"after the range":  func(f fixture) { f.Listings[0].Before = getTime(20) },
+		"lost keep":        func(f fixture) { f.Listings[0].Entries[0].Kept = false },
+		"lost title":       func(f fixture) { f.Listings[0].Entries[0].Title = "" },
+		"changed end":      func(f fixture) { f.Listings[0].Entries[0].EndedAt = getTime(11) },
+	},
+	"webhooks": {
+		"no match.saved":         func(f fixture) { f.Webhooks = f.Webhooks[:3] },
+		"repeat with another ID": func(f fixture) { f.Webhooks[2].ID = "other" },
+		"wrong order":            func(f fixture) { slices.Reverse(f.Webhooks) },
+		"lower version":          func(f fixture) { f.Webhooks[0].Data.Version = 9 },
+		"missing frames":         func(f fixture) { f.Webhooks[3].Data.MissingFrameCount = 1 },
+	},
+	"rtmp":         {"failed probe": failProbe("rtmp")},
+	"retention":    {"failed probe": failProbe("retention")},
+	"backup":       {"failed probe": failProbe("backup")},
+	"object_store": {"failed probe": failProbe("object_store")},
+	"responses":    {"unexpected result": func(f fixture) { f.Probes[0].Actual = "forbidden" }},
 }
 
 func TestValidRecordPasses(t *testing.T) {

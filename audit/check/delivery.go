@@ -68,16 +68,24 @@ func (c *checker) checkBytes() {
 
 func (c *checker) checkDecodability() {
 	for _, stream := range c.listStreams() {
-		var base record.FrameID
+		var base, picture record.FrameID
 		for index, frame := range stream.Frames {
 			c.checkedCount++
 			if slices.Contains(stream.ResetIndexes, index) {
-				base = record.FrameID{}
+				base, picture = record.FrameID{}, record.FrameID{}
 			}
-			if frame.Kind != record.Keyframe && base != (record.FrameID{Epoch: frame.Epoch, Sequence: frame.Reference}) {
-				c.addViolation(stream.Started, "%v references %d, decoder holds %v: %s", frame.FrameID, frame.Reference, base, c.describeViewer(stream, frame.Time))
+			if frame.GetTrack() != "video" {
+				continue
 			}
-			if frame.Kind != record.T1 {
+			held := base
+			if frame.Kind == record.T2 {
+				held = picture
+			}
+			if frame.Kind != record.Keyframe && held != (record.FrameID{Epoch: frame.Epoch, Sequence: frame.Reference}) {
+				c.addViolation(stream.Started, "%v references %d, decoder holds %v: %s", frame.FrameID, frame.Reference, held, c.describeViewer(stream, frame.Time))
+			}
+			picture = frame.FrameID
+			if frame.Kind <= record.T0 {
 				base = frame.FrameID
 			}
 		}
@@ -86,10 +94,15 @@ func (c *checker) checkDecodability() {
 
 func (c *checker) checkOrder() {
 	for _, stream := range c.listStreams() {
-		for index := 1; index < len(stream.Frames); index++ {
+		latestByTrack := map[string]record.Frame{}
+		for _, frame := range stream.Frames {
+			previous, hasPrevious := latestByTrack[frame.GetTrack()]
+			latestByTrack[frame.GetTrack()] = frame
+			if !hasPrevious {
+				continue
+			}
 			c.checkedCount++
-			previous, frame := stream.Frames[index-1], stream.Frames[index]
-			if frame.Timestamp <= previous.Timestamp || frame.Epoch < previous.Epoch || frame.Epoch == previous.Epoch && frame.Sequence <= previous.Sequence {
+			if frame.Timestamp <= previous.Timestamp && frame.Kind != record.TimedEvent || frame.Epoch < previous.Epoch || frame.Epoch == previous.Epoch && frame.Sequence <= previous.Sequence {
 				c.addViolation(stream.Started, "%v at %d us follows %v at %d us: %s",
 					frame.FrameID, frame.Timestamp, previous.FrameID, previous.Timestamp, c.describeViewer(stream, frame.Time))
 			}
@@ -98,7 +111,7 @@ func (c *checker) checkOrder() {
 }
 
 func (c *checker) checkFastFrameAge() {
-	c.checkFrameAge(record.Fast, record.BaseLayer, record.Requester, record.Resetting)
+	c.checkFrameAge(record.Fast, record.BaseLayer, record.Requester, record.Resetting, record.VideoOnly, record.Caster)
 }
 
 // checkSlowFrameAge applies because a slow viewer's rate is constant: its link never slows after a frame was sent.
@@ -110,14 +123,19 @@ func (c *checker) checkShapedFrameAge() { c.checkFrameAge(record.Shaped) }
 func (c *checker) checkFrameAge(classes ...record.Class) {
 	for _, viewer := range c.listViewers(classes...) {
 		for index, frame := range viewer.Frames {
+			source := c.findSourceFrame(viewer.Match, frame.FrameID)
+			if source == nil || frame.Kind == record.TimedEvent {
+				continue
+			}
 			c.checkedCount++
-			if source := c.findSourceFrame(viewer.Match, frame.FrameID); source != nil && frame.Time.Sub(source.Time) > maxFrameAge {
+			if released := source.Time.Add(c.getDelay(viewer)); frame.Time.Sub(released) > maxFrameAge {
 				add := c.addViolation
-				if overlapsAny(c.Stalls, source.Time, frame.Time) {
+				if overlapsAny(c.Stalls, released, frame.Time) {
 					add = c.addInvalid
 				}
-				add(frame.Time, "%v (kind %d, %d bytes) has age %v, %s: %s", frame.FrameID, frame.Kind, frame.Size,
-					frame.Time.Sub(source.Time).Round(time.Millisecond), describeConnection(viewer, index), c.describeViewer(viewer, frame.Time))
+				add(frame.Time, "%v (kind %d, %d bytes, Deadline %t) has age %v, %s: %s", frame.FrameID, frame.Kind, frame.Size, slices.Contains(viewer.DeadlineIndexes, index),
+
+					frame.Time.Sub(released).Round(time.Millisecond), describeConnection(viewer, index), c.describeViewer(viewer, frame.Time))
 			}
 		}
 	}
@@ -147,19 +165,20 @@ func indexFrames(frames []record.Frame) map[record.FrameID]bool {
 }
 
 func (c *checker) checkFastViewers() {
-	for _, viewer := range c.listViewers(record.Fast, record.Requester) {
-		received := indexFrames(viewer.Frames)
-		for _, encoder := range c.encodersByMatch[viewer.Match] {
-			c.checkWindows(viewer, encoder, received)
-		}
+	for _, viewer := range c.listViewers(record.Fast, record.Requester, record.VideoOnly, record.Caster) {
+		c.checkWindows(viewer, "video")
 	}
 }
 
-// checkWindows examines the window of 30 frames that ends at each due frame. It reports each run of losses once.
-func (c *checker) checkWindows(viewer *record.Viewer, encoder *record.Encoder, received map[record.FrameID]bool) {
+// listLiveFrames returns the frames of track that were released while viewer watched, outside the degraded periods.
+// Their Time is that of the release.
+func (c *checker) listLiveFrames(viewer *record.Viewer, encoder *record.Encoder, track string) (frames []record.Frame) {
 	start, end := viewer.Started.Add(joinTime), viewer.Stopped
-	if len(viewer.Frames) > 0 && viewer.Frames[0].Time.Before(start) {
+	if len(viewer.Frames) > 0 && viewer.Frames[0].Time.Before(start) && viewer.Frames[0].GetTrack() == "video" {
 		start = viewer.Frames[0].Time
+	}
+	if !viewer.Revocation.Start.IsZero() {
+		end = viewer.Revocation.Start
 	}
 	if viewer.End == nil {
 		end = end.Add(-maxFrameAge)
@@ -167,27 +186,40 @@ func (c *checker) checkWindows(viewer *record.Viewer, encoder *record.Encoder, r
 	if !encoder.Partitioned.IsZero() && encoder.Partitioned.Before(end) {
 		end = encoder.Partitioned
 	}
-	var losses []record.Frame
-	reportLosses := func() {
-		if len(losses) > 1 {
-			c.addTimingViolation(losses[0].Time, "%d frames lost from %v to %v: %s, %s", len(losses), losses[0].FrameID,
-				losses[len(losses)-1].FrameID, c.describeViewer(viewer, losses[0].Time), c.describeActivations(encoder, losses[0].Time))
-		}
-		losses = nil
-	}
 	for _, frame := range encoder.Frames {
-		if frame.Time.Before(start) || frame.Time.After(end) || overlapsAny(c.Degraded, frame.Time.Add(-maxFrameAge), frame.Time.Add(maxFrameAge)) {
-			continue
-		}
-		c.checkedCount++
-		if len(losses) > 0 && frame.Sequence-losses[len(losses)-1].Sequence >= windowSize {
-			reportLosses()
-		}
-		if !received[frame.FrameID] {
-			losses = append(losses, frame)
+		frame.Time = frame.Time.Add(c.getDelay(viewer))
+		if frame.GetTrack() == track && isDeclared(viewer, frame) && !frame.Time.Before(start) && !frame.Time.After(end) &&
+			!overlapsAny(c.Degraded, frame.Time.Add(-maxFrameAge), frame.Time.Add(maxFrameAge)) {
+			frames = append(frames, frame)
 		}
 	}
-	reportLosses()
+	return frames
+}
+
+// checkWindows examines the window of 30 frames of track that ends at each live frame. It reports each run of losses once.
+func (c *checker) checkWindows(viewer *record.Viewer, track string) {
+	received := indexFrames(viewer.Frames)
+	for _, encoder := range c.encodersByMatch[viewer.Match] {
+		var losses []record.Frame
+		reportLosses := func() {
+			if len(losses) > 1 {
+				c.addTimingViolation(losses[0].Time, "%d frames lost from %v to %v: %s, %s", len(losses), losses[0].FrameID,
+					losses[len(losses)-1].FrameID, c.describeViewer(viewer, losses[0].Time), c.describeActivations(encoder, losses[0].Time))
+			}
+			losses = nil
+		}
+		var lastLossIndex int
+		for index, frame := range c.listLiveFrames(viewer, encoder, track) {
+			c.checkedCount++
+			if index-lastLossIndex >= windowSize {
+				reportLosses()
+			}
+			if !received[frame.FrameID] {
+				losses, lastLossIndex = append(losses, frame), index
+			}
+		}
+		reportLosses()
+	}
 }
 
 // checkSlowProgress requires that a slow viewer gets fewer frames, not none: at least one per 4 s on average.
@@ -206,8 +238,8 @@ func (c *checker) checkBaseLayer() {
 	for _, viewer := range c.listViewers(record.BaseLayer) {
 		for _, frame := range viewer.Frames {
 			c.checkedCount++
-			if frame.Kind == record.T1 {
-				c.addViolation(frame.Time, "T1 frame %v: %s", frame.FrameID, c.describeViewer(viewer, frame.Time))
+			if frame.Kind == record.T1 || frame.Kind == record.T2 {
+				c.addViolation(frame.Time, "frame %v of kind %d: %s", frame.FrameID, frame.Kind, c.describeViewer(viewer, frame.Time))
 			}
 		}
 	}
@@ -216,13 +248,16 @@ func (c *checker) checkBaseLayer() {
 func (c *checker) checkMatchEnd() {
 	for _, viewer := range c.Viewers {
 		encoders := c.encodersByMatch[viewer.Match]
-		if len(encoders) == 0 {
+		if len(encoders) == 0 || !viewer.Revocation.Start.IsZero() {
 			continue
 		}
 		c.checkedCount++
 		encoder := encoders[len(encoders)-1]
 		last := record.FrameID{Epoch: encoder.Epoch, Sequence: uint32(len(encoder.Frames))}
-		sawEnd, waitStart := viewer.End != nil || viewer.SawMatchEnded, viewer.Stopped.Add(-EndTimeout)
+		if encoder.IsEndedOnRequest {
+			last = record.FrameID{Epoch: encoder.Epoch + 1}
+		}
+		sawEnd, waitStart := viewer.End != nil || viewer.SawMatchEnded, viewer.Stopped.Add(-EndTimeout-c.getDelay(viewer))
 		switch {
 		case sawEnd && (encoder.EndSent.IsZero() || viewer.Stopped.Before(encoder.EndSent)):
 			c.addViolation(viewer.Stopped, "end of a live match: %s", c.describeViewer(viewer, viewer.Stopped))

@@ -23,10 +23,10 @@ const (
 var optionalFieldSizes = map[byte]int{0x80: 4, 0x40: 8}
 
 // WipeDisk empties a stopped node's disk.
-func (n *Node) WipeDisk() { panicOnError(os.RemoveAll(n.dataDirectory)) }
+func (n *Node) WipeDisk() { PanicOnError(os.RemoveAll(n.dataDirectory)) }
 
 // RemoveIndex removes a stopped archive node's index.
-func (n *Node) RemoveIndex() { panicOnError(os.RemoveAll(filepath.Join(n.dataDirectory, "index"))) }
+func (n *Node) RemoveIndex() { PanicOnError(os.RemoveAll(filepath.Join(n.dataDirectory, "index"))) }
 
 // SnapshotDisk copies a stopped node's disk, at most once.
 func (n *Node) SnapshotDisk() {
@@ -41,10 +41,10 @@ func (n *Node) RestoreDisk() {
 
 func (n *Node) visitSegments(visit func(path string, data []byte)) {
 	paths, err := filepath.Glob(filepath.Join(n.dataDirectory, "segments", "*.segment"))
-	panicOnError(err)
+	PanicOnError(err)
 	for _, path := range paths {
 		data, err := os.ReadFile(path)
-		panicOnError(err)
+		PanicOnError(err)
 		if len(data) > segmentHeaderSize {
 			visit(path, data)
 		}
@@ -57,7 +57,7 @@ func (n *Node) CorruptSegments(stride int) {
 		for offset := stride; offset < len(data); offset += stride {
 			data[offset] ^= 0xff
 		}
-		panicOnError(os.WriteFile(path, data, 0o600))
+		PanicOnError(os.WriteFile(path, data, 0o600))
 	})
 }
 

@@ -40,7 +40,7 @@ func (n *Node) createNamespace() {
 	n.namespaceCalls = make(chan func())
 	go func() {
 		runtime.LockOSThread()
-		panicOnError(unix.Unshare(unix.CLONE_NEWNET))
+		PanicOnError(unix.Unshare(unix.CLONE_NEWNET))
 		for call := range n.namespaceCalls {
 			call()
 		}
@@ -117,13 +117,13 @@ func (c *Cluster) CreateShapedLink(rateKbps int) func(ctx context.Context, netwo
 	var namespace *os.File
 	var err error
 	host.runInNamespace(func() { namespace, err = os.Open("/proc/thread-self/ns/net") })
-	panicOnError(err)
+	PanicOnError(err)
 	return func(ctx context.Context, network, address string) (conn net.Conn, err error) {
 		done := make(chan struct{})
 		go func() {
 			defer close(done)
 			runtime.LockOSThread() // The thread exits with this goroutine.
-			panicOnError(unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNET))
+			PanicOnError(unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNET))
 			conn, err = new(net.Dialer).DialContext(ctx, network, address)
 		}()
 		<-done

@@ -10,22 +10,23 @@ import (
 	"syscall"
 )
 
-// Node is one tuvalo process in its own network namespace. One goroutine at a time may call its methods.
+// Node is one process in its own network namespace. One goroutine at a time may call its methods.
 type Node struct {
 	ID, Role, Address string
 
-	hostNumber     int
-	dataDirectory  string
-	arguments      []string
-	namespaceCalls chan func()
-	reportExit     func(nodeID, status string)
+	hostNumber             int
+	dataDirectory          string
+	arguments, environment []string
+	namespaceCalls         chan func()
+	reportExit             func(nodeID, status string)
 
 	process        *os.Process
 	exited         chan struct{}
 	isExitExpected atomic.Bool
 }
 
-func panicOnError(err error) {
+// PanicOnError is for failures that make a scenario void.
+func PanicOnError(err error) {
 	if err != nil {
 		panic(err)
 	}
@@ -37,13 +38,13 @@ func (n *Node) Start() { n.StartWithFlags() }
 // StartWithFlags is Start with additional flags for this process only.
 func (n *Node) StartWithFlags(flags ...string) {
 	logFile, err := os.OpenFile(n.dataDirectory+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
-	panicOnError(err)
+	PanicOnError(err)
 	defer logFile.Close()
 	command := exec.Command(n.arguments[0], slices.Concat(n.arguments[1:], flags)...)
-	command.Env = []string{"GOMAXPROCS=2"}
+	command.Env = append([]string{"GOMAXPROCS=2"}, n.environment...)
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
-	n.runInNamespace(func() { panicOnError(command.Start()) })
+	n.runInNamespace(func() { PanicOnError(command.Start()) })
 	exited := make(chan struct{})
 	n.process, n.exited = command.Process, exited
 	n.isExitExpected.Store(false)

@@ -12,6 +12,9 @@ const (
 	Keyframe = iota
 	T0
 	T1
+	T2
+	Audio
+	TimedEvent
 )
 
 // FrameID identifies a frame within a match.
@@ -23,13 +26,25 @@ type FrameID struct {
 // Frame describes one complete frame.
 type Frame struct {
 	FrameID
-	Kind      byte
-	Reference uint32
-	Timestamp int64 // Microseconds.
-	Size      int
-	Checksum  uint32    // CRC-32 of the payload.
-	Time      time.Time // Capture time at an encoder, arrival time at a viewer.
-	Node      string    // The relay that delivered it.
+	Kind               byte
+	Reference          uint32
+	Timestamp          int64 // Microseconds.
+	PresentationOffset int32 // Microseconds.
+	Size               int
+	Checksum           uint32    // CRC-32 of the payload.
+	Time               time.Time // Capture time at an encoder, arrival time at a viewer.
+	Node               string    // The relay that delivered it.
+}
+
+// GetTrack returns the name that Subscribe uses for the frame's track.
+func (f Frame) GetTrack() string {
+	switch f.Kind {
+	case Audio:
+		return "audio"
+	case TimedEvent:
+		return "events"
+	}
+	return "video"
 }
 
 // Range is an inclusive range of sequences from a Saved or ReplayGap message.
@@ -72,15 +87,17 @@ type Encoder struct {
 	TimestampBase     int64
 	BitrateKbps       int
 	HasKeyframeBudget bool
+	Delay             time.Duration // The spectator delay.
 	Granted, Stopped  time.Time
-	Frames            []Frame // Frames[i] has sequence i+1.
+	Frames            []Frame           // Frames[i] has sequence i+1.
+	FirstSequences    map[uint32]uint32 // Maps each event frame to the first one that carried its event.
 	Saved             []Range
 	KeyframeRequests  []Command
 	Bitrates          []Command
 	Activations       []Activation
 	ExtraKeyframes    []ExtraKeyframe
 	Partitioned       time.Time // When it was cut off in order to be replaced; zero if never.
-	Deleted           time.Time // When the deletion of its match was requested; zero if never.
+	IsEndedOnRequest  bool      // EndSent is the time of that request.
 	EndSent           time.Time
 	EndConfirmed      time.Time
 	Errors            []string // "code: message" of each Error.
@@ -99,6 +116,8 @@ const (
 	BaseLayer Class = "base_layer" // Subscribes with base_layer_only.
 	Requester Class = "requester"  // Sends KeyframeRequest continuously.
 	Resetting Class = "resetting"  // Reconnects with base_sequence 0, as after a decoder error.
+	VideoOnly Class = "video_only" // Reads continuously, and declares no other track and no third layer.
+	Caster    Class = "caster"     // Reads continuously, with the scope undelayed.
 )
 
 // Viewer is the history of one viewer over all its connections.
@@ -107,6 +126,8 @@ type Viewer struct {
 	Class            Class
 	Started, Stopped time.Time
 	Frames           []Frame
+	Revocation       Interval  // The request that revoked its subject; zero if there was none.
+	DeadlineIndexes  []int     // A Deadline, which the viewer ignores, preceded these indexes of Frames.
 	ResetIndexes     []int     // The decoder was reset before these indexes of Frames.
 	End              *FrameID  // The End message, if one arrived.
 	StandbyEnds      []FrameID // The End messages on paused failover connections.
@@ -133,14 +154,14 @@ type Event struct {
 
 // Replay is one replay request and its response.
 type Replay struct {
-	Match       string
-	Started     time.Time
-	From, To    int64 // Microseconds; 0 if absent.
-	Frames      []Frame
-	Gaps        []Range
-	Failure     string // Empty if the body ended with ReplayEnd.
-	FrameCount  int    // From ReplayEnd.
-	MustSucceed bool
+	Match            string
+	Started, Stopped time.Time
+	From, To         int64 // Microseconds; 0 if absent.
+	Frames           []Frame
+	Gaps             []Range
+	Failure          string // Empty if the body ended with ReplayEnd.
+	FrameCount       int    // From ReplayEnd.
+	MustSucceed      bool
 }
 
 // DiskScan counts the archive disks that held each frame while all archive nodes were stopped.
@@ -157,6 +178,7 @@ type StoredFrame struct {
 
 // Probe is one request with a documented set of results.
 type Probe struct {
+	Check        string // The check that counts it; empty for "responses".
 	Name, Actual string
 	Expected     []string
 	Time         time.Time
@@ -209,10 +231,11 @@ type Record struct {
 	Scans      []DiskScan
 	Probes     []Probe
 	EndQueries []EndQuery
-	Faults     []Fault    // Those that were healed.
-	Stalls     []Interval // The audit itself was not scheduled.
-	Degraded   []Interval // The faults exceeded what the fast-viewer guarantee covers.
-	NoQuorum   []Interval // At most one archive node ran.
+	Catalog
+	Faults   []Fault    // Those that were healed.
+	Stalls   []Interval // The audit itself was not scheduled.
+	Degraded []Interval // The faults exceeded what the fast-viewer guarantee covers.
+	NoQuorum []Interval // At most one archive node ran.
 }
 
 // Update runs change with exclusive access to the record.

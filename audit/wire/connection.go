@@ -26,9 +26,9 @@ type connection struct {
 	unwrittenCount atomic.Int32 // Messages that send accepted and the socket has not.
 	close          context.CancelFunc
 
-	dialed, lastHeard time.Time
-	isAccepted        bool
-	state             byte
+	dialed, lastReceivedAt time.Time
+	isAccepted             bool
+	state                  byte
 }
 
 // connect dials endpoint in the background. If throttle is not nil, it delays each received message.

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -23,6 +24,7 @@ type Client struct {
 	Coordinators []string
 	Token        string
 	Subprotocol  string
+	ReplayPause  time.Duration                                                        // After each message of a replay.
 	DialSocket   func(ctx context.Context, network, address string) (net.Conn, error) // For WebSockets; nil for the default.
 
 	tlsConfig    *tls.Config
@@ -56,17 +58,18 @@ type Grant struct {
 	Match         string
 	Epoch         uint32
 	TimestampBase int64 `json:"timestamp_base_us"`
+	DelayMs       int   `json:"delay_ms"`
 	Signed        string
 	Origins       []Endpoint
 }
 
-// openResponse tries each coordinator once. It returns a body and "ok", or nil and an error code.
+// openResponse tries each coordinator once. It returns a response and "ok", or nil and an error code.
 // It repeats a request that needs a revision with the current one.
 // If all fail, the code is "overloaded" only if each answered with it.
-func (c *Client) openResponse(method, path string) (io.ReadCloser, string) {
+func (c *Client) openResponse(method, path string, requestBody []byte) (*http.Response, string) {
 	firstIndex, overloadedCount := int(c.requestCount.Add(1)), 0
 	for i := range c.Coordinators {
-		request, err := http.NewRequest(method, c.Coordinators[(firstIndex+i)%len(c.Coordinators)]+path, nil)
+		request, err := http.NewRequest(method, c.Coordinators[(firstIndex+i)%len(c.Coordinators)]+path, bytes.NewReader(requestBody))
 		if err != nil {
 			return nil, err.Error()
 		}
@@ -76,7 +79,7 @@ func (c *Client) openResponse(method, path string) (io.ReadCloser, string) {
 			continue
 		}
 		if response.StatusCode < http.StatusMultipleChoices {
-			return response.Body, "ok"
+			return response, "ok"
 		}
 		var body fields
 		if json.NewDecoder(response.Body).Decode(&body) != nil {
@@ -87,7 +90,7 @@ func (c *Client) openResponse(method, path string) (io.ReadCloser, string) {
 		case "stale_revision":
 			query := request.URL.Query()
 			query.Set("if_revision", body.Revision)
-			return c.openResponse(method, request.URL.Path+"?"+query.Encode())
+			return c.openResponse(method, request.URL.Path+"?"+query.Encode(), requestBody)
 		case "overloaded":
 			overloadedCount++
 		}
@@ -100,12 +103,35 @@ func (c *Client) openResponse(method, path string) (io.ReadCloser, string) {
 
 // CallAPI decodes the response into result, unless result is nil. It returns "ok" or an error code.
 func (c *Client) CallAPI(method, path string, result any) string {
-	body, code := c.openResponse(method, path)
-	if body == nil {
+	return c.callWithBody(method, path, nil, result)
+}
+
+// PostJSON sends request, and returns "ok" or an error code.
+func (c *Client) PostJSON(path string, request Object) string {
+	return c.callWithBody(http.MethodPost, path, EncodeJSON(0, request)[1:], nil)
+}
+
+// DownloadFile returns the whole body, whether it supports Range, and "ok" or an error code.
+func (c *Client) DownloadFile(path string) (content []byte, isSeekable bool, code string) {
+	response, code := c.openResponse(http.MethodGet, path, nil)
+	if response == nil {
+		return nil, false, code
+	}
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	if err != nil {
+		return nil, false, "truncated"
+	}
+	return content, response.Header.Get("Accept-Ranges") == "bytes", code
+}
+
+func (c *Client) callWithBody(method, path string, requestBody []byte, result any) string {
+	response, code := c.openResponse(method, path, requestBody)
+	if response == nil {
 		return code
 	}
-	defer body.Close()
-	if result != nil && json.NewDecoder(body).Decode(result) != nil {
+	defer response.Body.Close()
+	if result != nil && json.NewDecoder(response.Body).Decode(result) != nil {
 		return "unavailable"
 	}
 	return code
@@ -126,25 +152,26 @@ func (c *Client) RequestGrant(match string) (grant Grant, code string) {
 // ReplayMatch replays match between the timestamps from and to, of which 0 is omitted.
 func (c *Client) ReplayMatch(match string, from, to int64) *record.Replay {
 	replay := &record.Replay{Match: match, From: from, To: to, Started: time.Now()}
-	query := url.Values{}
+	defer func() { replay.Stopped = time.Now() }()
+	query := url.Values{"tracks": {"video,audio,events"}, "accepts_reordering": {"true"}, "layer_count": {"3"}}
 	for name, value := range map[string]int64{"from": from, "to": to} {
 		if value != 0 {
 			query.Set(name, fmt.Sprintf("%dus", value))
 		}
 	}
-	body, code := c.openResponse(http.MethodGet, "/v1/matches/"+match+"/replay?"+query.Encode())
-	if body == nil {
+	response, code := c.openResponse(http.MethodGet, "/v1/matches/"+match+"/replay?"+query.Encode(), nil)
+	if response == nil {
 		replay.Failure = code
 		return replay
 	}
-	defer body.Close()
-	replay.Failure = readReplay(bufio.NewReader(body), replay)
+	defer response.Body.Close()
+	replay.Failure = c.readReplay(bufio.NewReader(response.Body), replay)
 	return replay
 }
 
-func readReplay(reader io.Reader, replay *record.Replay) (failure string) {
+func (c *Client) readReplay(reader io.Reader, replay *record.Replay) (failure string) {
 	var frames assembler
-	for {
+	for ; ; time.Sleep(c.ReplayPause) {
 		var length uint32
 		if binary.Read(reader, bigEndian, &length) != nil {
 			return "truncated"
@@ -162,6 +189,7 @@ func readReplay(reader io.Reader, replay *record.Replay) (failure string) {
 				return err.Error()
 			}
 			if frame != nil {
+				frame.Time = time.Now()
 				replay.Frames = append(replay.Frames, *frame)
 			}
 		case TypeReplayGap:

@@ -20,6 +20,7 @@ const (
 	TypePong            = 5
 	TypeSaved           = 6
 	TypeKeyframeRequest = 7
+	TypeDeadline        = 10
 	TypeSubscribe       = 32
 	TypeAccept          = 33
 	TypeStreamConfig    = 34
@@ -44,7 +45,9 @@ const (
 	stateDraining = 3
 
 	chunkHeaderSize = 38
-	maxChunkPayload = 16342
+	maxChunkPayload = 16338 // Leaves 4 bytes for a presentation offset.
+	maxMessageSize  = 16380
+	hasOffsetFlag   = 0x80
 )
 
 var (
@@ -81,7 +84,8 @@ func decodeMessage(message []byte) (byte, fields) {
 	if isValid {
 		switch messageType := message[0]; {
 		case messageType == TypeChunk:
-			isValid = len(message) > chunkHeaderSize && len(message) <= chunkHeaderSize+maxChunkPayload
+			isValid = len(message) > chunkHeaderSize && len(message) <= maxMessageSize &&
+				(message[1]&hasOffsetFlag == 0 || len(message) > chunkHeaderSize+4)
 		case messageType == TypeHeartbeat:
 			isValid = len(message) == 10
 		case messageType == TypePong:
@@ -121,6 +125,10 @@ func EncodeBinary(messageType byte, values ...any) []byte {
 
 // EncodeChunk returns the chunk of frame that carries part at offset.
 func EncodeChunk(frame record.Frame, captureTime int64, offset int, part []byte) []byte {
+	if frame.PresentationOffset != 0 {
+		frame.Kind |= hasOffsetFlag
+		part = append(bigEndian.AppendUint32(nil, uint32(frame.PresentationOffset)), part...)
+	}
 	return EncodeBinary(TypeChunk, frame.Kind, frame.Epoch, frame.Sequence, frame.Reference, frame.Timestamp,
 		captureTime, uint32(frame.Size), uint32(offset), part)
 }
@@ -136,13 +144,19 @@ type assembler struct {
 // addChunk returns the frame that chunk completes, or nil.
 func (a *assembler) addChunk(chunk []byte) (*record.Frame, error) {
 	header := record.Frame{
-		Kind:      chunk[1],
+		Kind:      chunk[1] &^ hasOffsetFlag,
 		FrameID:   decodeFrameID(chunk[2:]),
 		Reference: bigEndian.Uint32(chunk[10:]),
 		Timestamp: int64(bigEndian.Uint64(chunk[14:])),
 		Size:      int(bigEndian.Uint32(chunk[30:])),
 	}
 	offset, part := int(bigEndian.Uint32(chunk[34:])), chunk[chunkHeaderSize:]
+	if chunk[1]&hasOffsetFlag != 0 {
+		header.PresentationOffset, part = int32(bigEndian.Uint32(part)), part[4:]
+	}
+	if header.GetTrack() != "video" {
+		a = &assembler{configEpoch: a.configEpoch} // It abandons no video frame.
+	}
 	if offset == 0 {
 		a.header, a.offset, a.checksum = header, 0, 0
 	}

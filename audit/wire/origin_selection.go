@@ -69,7 +69,7 @@ func (p *publisher) findMoveReason(standby *origin, now time.Time) string {
 	if active == nil {
 		return "no connection"
 	}
-	silence, rootLag := now.Sub(active.lastHeard)-active.pongs.leastRoundTrip, p.getRootLag(standby, now)
+	silence, rootLag := now.Sub(active.lastReceivedAt)-active.pongs.leastRoundTrip, p.getRootLag(standby, now)
 	switch {
 	case active.state == stateDraining:
 		return "draining"

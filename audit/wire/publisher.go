@@ -33,14 +33,13 @@ type origin struct {
 }
 
 func (o *origin) isUsable(now time.Time) bool {
-	return o.connection != nil && o.isAccepted && o.state != stateDraining && now.Sub(o.lastHeard) < 800*time.Millisecond
+	return o.connection != nil && o.isAccepted && o.state != stateDraining && now.Sub(o.lastReceivedAt) < 800*time.Millisecond
 }
 
 type publisher struct {
 	encoder
 	client       *Client
 	grant        Grant
-	options      StreamOptions
 	events       chan event
 	origins      []*origin
 	active       *origin
@@ -57,13 +56,25 @@ type StreamOptions struct {
 	IdleDuration      time.Duration // The encoder alternates between this long with frames and this long without.
 	HasKeyframeBudget bool          // Without it, only the origins limit requested keyframes.
 	SendsStarting     bool          // Publish has the optional field starting until the first Activate.
+
+	HasAudioAndEvents, HasThirdLayer, HasBFrames bool
 }
 
 // EncodePublish returns the Publish message for grant.
 func (c *Client) EncodePublish(grant Grant, options StreamOptions) []byte {
+	config := Object{"epoch": grant.Epoch, "codec": "vp8", "width": 640, "height": 360, "bitrate_kbps": options.BitrateKbps, "keyframe_interval_ms": options.KeyframeInterval.Milliseconds()}
+	if options.HasAudioAndEvents {
+		config["audio"] = Object{"codec": "opus", "sample_rate": 48000, "channel_count": 2, "bitrate_kbps": 32}
+	}
+	if options.HasThirdLayer {
+		config["layer_count"] = 3
+	}
+	if options.HasBFrames {
+		config["codec"], config["reorder_depth"] = "avc1.64001f", 1
+	}
 	return EncodeJSON(TypePublish, Object{
 		"match": grant.Match, "token": c.Token, "grant": grant.Signed, "client_time_us": toClock(time.Now()), "starting": options.SendsStarting,
-		"config": Object{"epoch": grant.Epoch, "codec": "vp8", "width": 640, "height": 360, "bitrate_kbps": options.BitrateKbps, "keyframe_interval_ms": options.KeyframeInterval.Milliseconds()},
+		"config": config,
 	})
 }
 
@@ -73,8 +84,9 @@ func (c *Client) PublishMatch(ctx context.Context, grant Grant, options StreamOp
 	connectionContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	history := &record.Encoder{Match: grant.Match, Epoch: grant.Epoch, TimestampBase: grant.TimestampBase, BitrateKbps: options.BitrateKbps, Granted: time.Now()}
-	history.HasKeyframeBudget = options.HasKeyframeBudget
-	p := publisher{encoder: encoder{history: history, targetKbps: options.BitrateKbps}, client: c, options: options, grant: grant, events: make(chan event, 64)}
+	history.HasKeyframeBudget, history.FirstSequences = options.HasKeyframeBudget, map[uint32]uint32{}
+	history.Delay = time.Duration(grant.DelayMs) * time.Millisecond
+	p := publisher{encoder: encoder{history: history, options: options, targetKbps: options.BitrateKbps}, client: c, grant: grant, events: make(chan event, 64)}
 	p.framesPerGOP = uint32(options.KeyframeInterval / frameInterval)
 	for _, endpoint := range grant.Origins {
 		p.origins = append(p.origins, &origin{endpoint: endpoint})
@@ -94,8 +106,10 @@ func (c *Client) PublishMatch(ctx context.Context, grant Grant, options StreamOp
 		case <-ticker.C:
 			isIdle := options.IdleDuration > 0 && time.Since(history.Granted)/options.IdleDuration%2 == 1
 			if history.EndSent.IsZero() && !isIdle {
-				p.encodeFrame(time.Now())
-				p.sendFrame(len(history.Frames) - 1)
+				index := len(history.Frames)
+				for p.encodeFrames(time.Now()); index < len(history.Frames); index++ {
+					p.sendFrame(index)
+				}
 			}
 		}
 	}
@@ -136,7 +150,7 @@ func (p *publisher) maintainConnections(ctx context.Context) {
 		if o.connection == nil {
 			continue
 		}
-		if now.Sub(o.dialed) > originTimeout && now.Sub(o.lastHeard) > originTimeout {
+		if now.Sub(o.dialed) > originTimeout && now.Sub(o.lastReceivedAt) > originTimeout {
 			o.close()
 		}
 		if o.isAccepted && now.Sub(o.lastSent) > 200*time.Millisecond-frameInterval {
@@ -167,7 +181,7 @@ func (p *publisher) activateOrigin(next *origin, reason string, now time.Time) {
 	for _, o := range p.origins {
 		o.pongs = pongHistory{leastRoundTrip: o.pongs.leastRoundTrip}
 	}
-	p.active, p.lastMove, next.lastHeard = next, now, now
+	p.active, p.lastMove, next.lastReceivedAt = next, now, now
 	p.options.SendsStarting = false
 	p.history.Activations = append(p.history.Activations, record.Activation{Time: now, Node: next.node, SavedThrough: p.savedThrough, Reason: reason})
 	next.send(EncodeJSON(TypeActivate, Object{"saved_through": p.savedThrough, "target_kbps": p.targetKbps, "has_keyframe_budget": p.options.HasKeyframeBudget}))
@@ -180,10 +194,10 @@ func (p *publisher) activateOrigin(next *origin, reason string, now time.Time) {
 func (p *publisher) handleEvent(e event) {
 	index := slices.IndexFunc(p.origins, func(o *origin) bool { return o.connection == e.source })
 	o := p.origins[index]
-	if o.isAccepted && e.time.Sub(o.lastHeard) > 700*time.Millisecond {
-		o.silence = record.Interval{Start: o.lastHeard, End: e.time}
+	if o.isAccepted && e.time.Sub(o.lastReceivedAt) > 700*time.Millisecond {
+		o.silence = record.Interval{Start: o.lastReceivedAt, End: e.time}
 	}
-	o.lastHeard = e.time
+	o.lastReceivedAt = e.time
 	switch {
 	case e.isOpened:
 		o.lastPing = time.Now() // Publish and Accept give the first round trip.

@@ -30,12 +30,12 @@ func TestMoveDuringBackoffNeedsEveryCondition(t *testing.T) {
 		expectsMove bool
 	}{
 		"all conditions":             {func(_, _ *origin) {}, true},
-		"short silence":              {func(active, _ *origin) { active.lastHeard = getTime(1400) }, false},
+		"short silence":              {func(active, _ *origin) { active.lastReceivedAt = getTime(1400) }, false},
 		"unresponsive active origin": {func(active, _ *origin) { active.pongs = pongHistory{} }, false},
 		"late Pong of the standby":   {func(_, standby *origin) { standby.pongs.addPong(getTime(1850), getTime(1990)) }, false},
 		"old Pong of the standby":    {func(_, standby *origin) { standby.pongs.lastArrival = getTime(1500) }, false},
 	} {
-		active := &origin{connection: &connection{lastHeard: getTime(1200)}}
+		active := &origin{connection: &connection{lastReceivedAt: getTime(1200)}}
 		standby := &origin{connection: &connection{}}
 		for _, milliseconds := range []int{200, 400} {
 			active.pongs.addPong(getTime(milliseconds), getTime(milliseconds))
@@ -55,7 +55,7 @@ func TestKeyframeBudgetDelaysRequests(t *testing.T) {
 		e := encoder{history: &record.Encoder{HasKeyframeBudget: hasBudget}, framesPerGOP: 600, targetKbps: 600}
 		for index := range 300 {
 			e.hasKeyframeRequest = true
-			e.encodeFrame(getTime(34 * index))
+			e.encodeFrames(getTime(34 * index))
 		}
 		if count := len(e.history.ExtraKeyframes); count != expectedCount {
 			t.Errorf("HasKeyframeBudget %t: got %d requested keyframes, expected %d", hasBudget, count, expectedCount)

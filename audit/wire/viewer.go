@@ -16,10 +16,16 @@ const (
 	silenceTimeout = 300 * time.Millisecond
 )
 
-type cursor struct {
+type position struct {
 	record.FrameID
-	Timestamp    int64  `json:"timestamp_us"`
-	BaseSequence uint32 `json:"base_sequence"`
+	Timestamp int64 `json:"timestamp_us"`
+}
+
+type cursor struct {
+	position
+	BaseSequence uint32         `json:"base_sequence"`
+	Audio        position       `json:"audio,omitzero"`
+	Event        record.FrameID `json:"event,omitzero"`
 }
 
 // reception is the state of the connection that carries frames.
@@ -153,7 +159,7 @@ func (v *viewer) needsFailover() bool {
 	case record.Stalled:
 		timeout = 8 * time.Second
 	}
-	return v.active == nil || v.active.state >= stateStarved || time.Since(v.active.lastHeard) > timeout
+	return v.active == nil || v.active.state >= stateStarved || time.Since(v.active.lastReceivedAt) > timeout
 }
 
 func (v *viewer) maintainConnections(ctx context.Context) {
@@ -162,7 +168,7 @@ func (v *viewer) maintainConnections(ctx context.Context) {
 		return
 	}
 	for _, attempt := range slices.Clone(v.attempts) {
-		isActiveLost := v.active == nil || time.Since(v.active.lastHeard) > time.Second
+		isActiveLost := v.active == nil || time.Since(v.active.lastReceivedAt) > time.Second
 		switch {
 		case !v.needsFailover() || time.Since(attempt.dialed) > attemptTimeout:
 			v.closeConnection(attempt)
@@ -212,7 +218,7 @@ func (v *viewer) activateConnection(conn *connection) {
 		v.active.close()
 	}
 	v.attempts = slices.DeleteFunc(v.attempts, func(other *connection) bool { return other == conn })
-	v.active, v.reception, conn.lastHeard = conn, reception{}, time.Now()
+	v.active, v.reception, conn.lastReceivedAt = conn, reception{}, time.Now()
 	v.history.Connections = append(v.history.Connections, record.Connection{Node: conn.node, Started: time.Now(), FirstFrameIndex: len(v.history.Frames)})
 	v.logEvent("use %s", conn.node)
 }
@@ -222,16 +228,20 @@ func (v *viewer) handleEvent(e event) {
 	if conn != v.active && !slices.Contains(v.attempts, conn) {
 		return
 	}
-	conn.lastHeard = e.time
+	conn.lastReceivedAt = e.time
 	switch {
 	case e.isClosed:
 		v.logEvent("%s closed", conn.node)
 		v.closeConnection(conn)
 	case e.isOpened:
-		conn.send(v.encodeRequest(TypeSubscribe, Object{
+		subscribe := Object{
 			"match": v.history.Match, "token": v.client.Token, "route": v.ticket.Route,
 			"base_layer_only": v.history.Class == record.BaseLayer, "paused": v.active != nil, "client_time_us": toClock(time.Now()),
-		}))
+		}
+		if v.history.Class != record.VideoOnly {
+			subscribe["tracks"], subscribe["layer_count"], subscribe["accepts_reordering"] = []string{"video", "audio", "events"}, 3, true
+		}
+		conn.send(v.encodeRequest(TypeSubscribe, subscribe))
 		if v.active == nil {
 			v.activateConnection(conn)
 		}
@@ -252,6 +262,8 @@ func (v *viewer) handleMessage(e event) {
 		v.logEvent("%s", e.message[1:])
 		v.linkKbps = body.LinkKbps
 		v.ackInterval = time.Duration(body.AckIntervalMs) * time.Millisecond
+	case TypeDeadline:
+		v.history.DeadlineIndexes = append(v.history.DeadlineIndexes, len(v.history.Frames))
 	case TypeStreamConfig:
 		v.reception.configEpoch = body.Epoch
 	case TypeChunk:
@@ -295,8 +307,15 @@ func (v *viewer) handleChunk(e event) {
 	if v.cursor == nil {
 		v.cursor = new(cursor)
 	}
-	v.cursor.FrameID, v.cursor.Timestamp = frame.FrameID, frame.Timestamp
-	if frame.Kind != record.T1 {
+	switch frame.Kind {
+	case record.Audio:
+		v.cursor.Audio = position{frame.FrameID, frame.Timestamp}
+	case record.TimedEvent:
+		v.cursor.Event = frame.FrameID
+	default:
+		v.cursor.position = position{frame.FrameID, frame.Timestamp}
+	}
+	if frame.Kind <= record.T0 {
 		v.cursor.BaseSequence = frame.Sequence
 	}
 	if frame.Kind == record.Keyframe {

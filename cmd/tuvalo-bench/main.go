@@ -13,6 +13,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"tuvalo.example/spectator/internal/netio/proxy"
 	"tuvalo.example/spectator/internal/testing/bench/history"
 	"tuvalo.example/spectator/internal/testing/bench/runner"
 )
@@ -60,5 +61,6 @@ func main() {
 		kong.Vars{"base_port": strconv.Itoa(runner.DefaultBasePort), "history_phases": strings.Join(history.ListPhases(), ",")},
 		kong.BindFor(ctx),
 	)
+	invocation.FatalIfErrorf(proxy.ExcludeHosts(proxy.AllHosts)) // the load must not pass through a proxy
 	invocation.FatalIfErrorf(invocation.Run())
 }

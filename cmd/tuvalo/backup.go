@@ -155,6 +155,9 @@ type restoreCommand struct {
 	WithoutBackup bool   `required:"" xor:"source" help:"Only admit the running nodes of a cluster without credentials and --cluster-id."`
 }
 
+// maxRestorePostCount calls of Client.Post, which retries for 5 s, outlast the coordinators' wait for the nodes of lost data.
+const maxRestorePostCount = 4
+
 func (c *restoreCommand) Run(ctx context.Context) error {
 	adminClient, err := c.newClient()
 	if err != nil {
@@ -177,7 +180,13 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		page := membership.MatchPage{
 			Records: records, ArchiveNodes: nodes.ArchiveNodes, RemovedArchiveNodes: nodes.RemovedArchiveNodes, ArchiveDisks: nodes.ArchiveDisks,
 		}
-		err := adminClient.Post(ctx, "/v1/restore", auth.AnyMatch, page, &result)
+		var err error
+		for range maxRestorePostCount {
+			err = adminClient.Post(ctx, "/v1/restore", auth.AnyMatch, page, &result)
+			if err == nil || protocol.AsError(err).Code != protocol.CodeOverloaded {
+				break
+			}
+		}
 		total.RestoredCount += result.RestoredCount
 		total.ExistingCount += result.ExistingCount
 		total.DeletedCount += result.DeletedCount

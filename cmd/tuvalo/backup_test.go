@@ -7,8 +7,10 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
@@ -66,4 +68,21 @@ func TestBackupOfCoordinatorsWithoutTheirDataReplacesNoFile(t *testing.T) {
 			}
 		})
 	}
+}
+
+// New coordinators need an election, and then wait for the nodes of the lost data, which outlasts one call of Client.Post.
+func TestRestoreWaitsUntilTheNodesHaveRegistered(t *testing.T) {
+	t.Parallel()
+	getRegistrationTime := sync.OnceValue(func() time.Time { return time.Now().Add(5500 * time.Millisecond) })
+	coordinator := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if time.Now().Before(getRegistrationTime()) {
+			httpapi.WriteError(w, protocol.Errorf(protocol.CodeOverloaded, "the nodes are registering"))
+		} else {
+			httpapi.WriteJSON(w, http.StatusOK, cluster.RestoreResult{})
+		}
+	}))
+	defer coordinator.Close()
+	command := restoreCommand{WithoutBackup: true}
+	command.Coordinator = []string{coordinator.URL}
+	testenv.RequireNoError(t, command.Run(t.Context()))
 }

@@ -61,9 +61,9 @@ func (c *drainCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !isHeard(target) {
+	if !isReporting(target) {
 		// A coordinator that does not receive the node's heartbeats would not learn of the final one, and may know only an earlier process.
-		if directClient, node := c.findCoordinator(ctx, func(node cluster.NodeStatus, _ *cluster.Status) bool { return isHeard(node) }); directClient != nil {
+		if directClient, node := c.findCoordinator(ctx, func(node cluster.NodeStatus, _ *cluster.Status) bool { return isReporting(node) }); directClient != nil {
 			adminClient, target = directClient, node
 		}
 	}
@@ -77,7 +77,7 @@ func (c *drainCommand) Run(ctx context.Context) error {
 	return err
 }
 
-func isHeard(node cluster.NodeStatus) bool { return node.Live && !node.Stale }
+func isReporting(node cluster.NodeStatus) bool { return node.Live && !node.Stale }
 
 // findCoordinator returns a client of the first coordinator whose status satisfies isSuitable, or nil.
 func (f *nodeFlags) findCoordinator(
@@ -114,7 +114,7 @@ func (f *nodeFlags) fetchNodeStatus(
 	return node, status, err
 }
 
-// fetchInformedStatus is fetchNodeStatus. If the coordinator of adminClient does not hear the node, it
+// fetchInformedStatus is fetchNodeStatus. If the coordinator of adminClient has no contact with the node, it
 // returns the client and the answer of another one that does, or that has seen the exit of process.
 func (c *drainCommand) fetchInformedStatus(
 	ctx context.Context, adminClient *client.Client, process uint64,
@@ -122,7 +122,7 @@ func (c *drainCommand) fetchInformedStatus(
 	node, _, err := c.fetchNodeStatus(ctx, adminClient)
 	if len(c.Coordinator) > 1 && (err != nil || node.Stale || node.Silent || node.ID == "") {
 		otherClient, otherNode := c.findCoordinator(ctx, func(node cluster.NodeStatus, _ *cluster.Status) bool {
-			return isHeard(node) || process != 0 && node.ExitedProcess == process
+			return isReporting(node) || process != 0 && node.ExitedProcess == process
 		})
 		if otherClient != nil {
 			adminClient.Close()

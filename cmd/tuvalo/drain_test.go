@@ -18,7 +18,7 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// The coordinator restarts after the first request, so it forgets that and has not heard the node at first.
+// The coordinator restarts after the first request, so it forgets that and has not had contact with the node at first.
 func TestDrainIsRepeatedUntilTheProcessExits(t *testing.T) {
 	for name, finalStatus := range map[string]string{
 		"exit":    `{"nodes":[{"id":"relay-0","process":"1"}]}`,
@@ -27,7 +27,7 @@ func TestDrainIsRepeatedUntilTheProcessExits(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var mutex sync.Mutex
-			drainCount, hasHeardNode := 0, false
+			drainCount, hasNodeReported := 0, false
 			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 				mutex.Lock()
 				defer mutex.Unlock()
@@ -35,8 +35,8 @@ func TestDrainIsRepeatedUntilTheProcessExits(t *testing.T) {
 				case request.Method == http.MethodPost:
 					drainCount++
 					w.WriteHeader(http.StatusNoContent)
-				case drainCount == 1 && !hasHeardNode:
-					hasHeardNode = true
+				case drainCount == 1 && !hasNodeReported:
+					hasNodeReported = true
 					fmt.Fprint(w, `{"nodes":[],"incomplete":true}`)
 				case drainCount < 2:
 					fmt.Fprint(w, `{"nodes":[{"id":"relay-0","live":true,"process":"1"}]}`)

@@ -3,8 +3,10 @@ package main
 import (
 	"context"
 	"os"
+	"strings"
 
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/netio/proxy"
 	"tuvalo.example/spectator/internal/node"
 )
 
@@ -29,5 +31,22 @@ func (c *nodeCommand[RoleConfig]) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := proxy.ExcludeHosts(listDirectHosts(runtime)...); err != nil {
+		runtime.Close()
+		return err
+	}
 	return runtime.Run(ctx, func(ctx context.Context) error { return c.runRole(ctx, runtime, c.RoleConfig) })
+}
+
+// listDirectHosts returns the nodes that would otherwise be dialed through HTTPS_PROXY: etcd's peers, and all
+// that an ingest node's Go client reaches. Webhooks and the object store keep using the proxy.
+func listDirectHosts(runtime *node.Runtime) (hosts []string) {
+	if runtime.Self.Role == cluster.RoleIngest {
+		return []string{proxy.AllHosts}
+	}
+	for _, address := range runtime.Coordinators {
+		_, host, _ := strings.Cut(address, "://")
+		hosts = append(hosts, host)
+	}
+	return hosts
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // relayGCPercent is a relay's default for GOGC. Sending a frame allocates nothing, so a
-// smaller heap costs little CPU. See journal/wan-capacity.md.
+// smaller heap costs little CPU. See journal/decisions/wan-capacity.md.
 const relayGCPercent = 50
 
 func init() { registerRole(cluster.RoleRelay, "Run a relay.", runRelay) }

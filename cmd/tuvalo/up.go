@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"net"
 	"os"
 
 	"tuvalo.example/spectator/internal/localcluster/demo"
+	"tuvalo.example/spectator/internal/netio/proxy"
 )
 
 func init() {
@@ -19,6 +21,11 @@ func (c *upCommand) Run(ctx context.Context) error {
 	binary, err := os.Executable()
 	if err != nil {
 		return err
+	}
+	if host, _, err := net.SplitHostPort(c.Listen); err == nil { // demo.Run reports an invalid address
+		if err := proxy.ExcludeHosts(host); err != nil {
+			return err
+		}
 	}
 	return demo.Run(ctx, c.Config, binary, os.Stdout)
 }

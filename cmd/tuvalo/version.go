@@ -16,7 +16,7 @@ func init() {
 type versionCommand struct{}
 
 func (*versionCommand) Run(context.Context) error {
-	_, err := fmt.Printf("tuvalo %s (protocol %s, %s, %s/%s)\n",
-		version.String(), protocol.Subprotocol, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	_, err := fmt.Printf("tuvalo %s (protocol %s, %s, %s/%s, commit %s)\n",
+		version.String(), protocol.Subprotocol, runtime.Version(), runtime.GOOS, runtime.GOARCH, version.GetCommit())
 	return err
 }

@@ -47,7 +47,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: The node has little room for a failed node's subscribers. Add nodes.
+          summary: The node has little capacity for a failed node's subscribers. Add nodes.
 
       # A viewer opens its standby a few seconds after it joins, so the ratio is rarely 0.
       - alert: TuvaloViewersUnprotected
@@ -55,7 +55,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: Many viewers have no room reserved on another relay, and may lose frames when theirs fails. Add relays.
+          summary: Many viewers have no capacity reserved on another relay, and may lose frames when theirs fails. Add relays.
 
       - alert: TuvaloSubscribersRefused
         expr: sum without (resource) (rate(tuvalo_fanout_refusals_total[2m])) > 0
@@ -69,7 +69,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: The origin has no room for new matches. Add origins.
+          summary: The origin has no capacity for new matches. Add origins.
 
       - alert: TuvaloRequestsRefused
         expr: sum without (kind) (rate(tuvalo_http_overload_refusals_total[2m])) > 0

@@ -73,7 +73,7 @@ tests:
         exp_alerts:
           - exp_labels: {instance: faulty, severity: warning}
             exp_annotations:
-              summary: The node has little room for a failed node's subscribers. Add nodes.
+              summary: The node has little capacity for a failed node's subscribers. Add nodes.
 
   - interval: 1m
     input_series:
@@ -262,7 +262,7 @@ tests:
         exp_alerts:
           - exp_labels: {instance: faulty, severity: warning}
             exp_annotations:
-              summary: The origin has no room for new matches. Add origins.
+              summary: The origin has no capacity for new matches. Add origins.
 
   - interval: 1m
     input_series:
@@ -307,7 +307,7 @@ tests:
         exp_alerts:
           - exp_labels: {instance: faulty, severity: warning}
             exp_annotations:
-              summary: Many viewers have no room reserved on another relay, and may lose frames when theirs fails. Add relays.
+              summary: Many viewers have no capacity reserved on another relay, and may lose frames when theirs fails. Add relays.
 
   - interval: 1m
     input_series:

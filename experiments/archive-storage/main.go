@@ -1,6 +1,6 @@
 // Command archive-storage measures the archive's store against a plain synced file,
 // which is the disk's limit, and against frames stored directly in Pebble.
-// journal/archive-storage.md has the results.
+// journal/decisions/archive-storage.md has the results.
 package main
 
 import (

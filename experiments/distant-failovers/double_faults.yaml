@@ -1,4 +1,4 @@
-# Distant viewers, some with packet loss, through one pause and then two at once. See journal/bp3-two-relays-at-once.md.
+# Distant viewers, some with packet loss, through one pause and then two at once. See journal/bugs/bp3-two-relays-at-once.md.
 name: distant_double_faults
 seed: 5
 duration: 44s

@@ -1,4 +1,4 @@
-# A relay pauses 0.5 s after the end of a still picture. See journal/bp59-failover-after-still-picture.md.
+# A relay pauses 0.5 s after the end of a still picture. See journal/bugs/bp59-failover-after-still-picture.md.
 duration: 20s
 tls: true
 cluster: {coordinators: 1, origins: 1, relays: 3, archives: 0, relay_cores: 1}

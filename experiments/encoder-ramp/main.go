@@ -1,5 +1,5 @@
 // Command encoder-ramp starts more matches than the origins of a local cluster can serve, and
-// prints what is saved in time. It needs Linux and taskset. See journal/origin-admission.md.
+// prints what is saved in time. It needs Linux and taskset. See journal/decisions/origin-admission.md.
 package main
 
 import (

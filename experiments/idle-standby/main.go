@@ -1,7 +1,7 @@
 //go:build linux
 
 // Command idle-standby measures how soon an idle TCP connection on a lossy uplink carries a stream, for
-// several ways of keeping it. It needs root. See journal/publisher-standby.md.
+// several ways of keeping it. It needs root. See journal/decisions/publisher-standby.md.
 //
 //	go run ./experiments/idle-standby -congestion bbr -loss 1
 package main

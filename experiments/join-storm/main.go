@@ -1,6 +1,6 @@
 // Command join-storm loads the coordinators or the relays of a local cluster with ticket requests, and
-// reports their CPU and what still works. It needs Linux and taskset. See journal/coordinator-overload.md
-// and journal/joins-on-relays.md.
+// reports their CPU and what still works. It needs Linux and taskset. See journal/decisions/coordinator-overload.md
+// and journal/decisions/joins-on-relays.md.
 package main
 
 import (

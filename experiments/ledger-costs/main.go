@@ -1,5 +1,5 @@
 // Command ledger-costs measures how long saving pauses when archive nodes or encoders are killed, and how soon
-// a playlist ends. Its argument is the tuvalo program that runs all nodes and encoders. See journal/ledgers.md.
+// a playlist ends. Its argument is the tuvalo program that runs all nodes and encoders. See journal/decisions/ledgers.md.
 package main
 
 import (

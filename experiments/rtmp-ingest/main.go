@@ -1,5 +1,5 @@
 // Command rtmp-ingest measures one ingest node on one core, with real processes, TLS and archive nodes.
-// Each stream sends the FLV file in real time over RTMPS. See journal/rtmp-ingest.md.
+// Each stream sends the FLV file in real time over RTMPS. See journal/decisions/rtmp-ingest.md.
 package main
 
 import (

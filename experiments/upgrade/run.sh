@@ -1,17 +1,20 @@
 #!/bin/bash
 # Usage: run.sh OLD_TUVALO NEW_TUVALO rolling|stopped credentials|plain
 #
-# Runs an upgrade procedure of docs/operations.md on a local cluster under load, from the repository's root.
-# It uses ports 17000 to 17299 on loopback, and fails if a frame is lost. See journal/upgrade.md.
+# Runs an upgrade procedure of docs/upgrading.md on a local cluster under load, from the repository's root.
+# It uses ports 17000 to 17299 on loopback, needs curl and jq, and fails if a frame, a record or a command is lost.
+# See journal/decisions/upgrade.md.
 # The rolling procedure needs two programs of the same cluster version.
-set -euo pipefail
+set -Eeuo pipefail
 old=$(realpath "$1") new=$(realpath "$2") procedure=$3 security=$4
 match_count=${MATCH_COUNT:-10} viewer_pair_count=${VIEWER_PAIR_COUNT:-5}
 directory=$(mktemp -d)
+fixtures=$(realpath "$(dirname "$0")/fixtures.sh")
 go build -o "$directory/verify-acks" ./experiments/verify-acks
 cd "$directory"
 echo "Logs are in $directory"
 trap 'kill -KILL $(jobs -p) 2>/dev/null || true' EXIT
+trap 'echo "Failed: $BASH_COMMAND" >&2' ERR
 
 nodes=(archive-{0..2} origin-{0..1} relay-{0..2} coordinator-{0..2}) # in the order of the upgrade
 scheme=http
@@ -23,7 +26,10 @@ if [[ $security == credentials ]]; then
 fi
 export TUVALO_COORDINATOR=$scheme://127.0.0.1:17008,$scheme://127.0.0.1:17009,$scheme://127.0.0.1:17010
 export TUVALO_COORDINATORS=${TUVALO_COORDINATOR//:170/:171}
+export TUVALO_ABANDON_TIMEOUT=10s TUVALO_STALLING_PERCENT=0 # all nodes share one host
 declare -A node_pids
+# shellcheck source=fixtures.sh
+source "$fixtures"
 
 start_node() {
 	local program=$1 index=$2 id=${nodes[$2]} credentials=
@@ -49,24 +55,22 @@ wait_for_cluster() {
 	done
 }
 
-check_old_recording() { "$old" replay --match before --output - 2>>commands.log | cmp - before.h264; }
-
 # check_clients publishes and replays a new match with the old program.
 check_clients() {
 	"$old" publish --match "$1" --duration 1s --ack-log "$1.acks" >>commands.log 2>&1
 	"$old" replay --match "$1" --output - 2>>commands.log >/dev/null
-	check_old_recording
+	check_recording "$old" finished
 }
 
 for index in "${!nodes[@]}"; do start_node "$old" "$index"; done
 wait_for_cluster "$old"
-"$old" publish --match before --duration 2s --ack-log before.acks
-"$old" replay --match before --output before.h264
+create_fixtures
 
 # Viewers wait for scheduled matches, so each must get every frame. The last match starts after the upgrade.
-publisher_pids=() viewer_pids=() matches=()
+publisher_pids=() viewer_pids=() matches=() publish_flags=(--keep-open)
 for ((index = 0; index < match_count; index++)); do matches+=("live-$index"); done
 if [[ $procedure == rolling ]]; then
+	publish_flags=()
 	for match in "${matches[@]}" later; do
 		"$old" schedule --match "$match" >>commands.log
 		for ((index = 0; index < 2 * viewer_pair_count; index++)); do
@@ -78,15 +82,14 @@ if [[ $procedure == rolling ]]; then
 	sleep 3
 fi
 for match in "${matches[@]}"; do
-	"$old" publish --match "$match" --ack-log "$match.acks" >"$match.publisher" 2>&1 &
+	"$old" publish --match "$match" --ack-log "$match.acks" "${publish_flags[@]}" >"$match.publisher" 2>&1 &
 	publisher_pids+=($!)
 done
 sleep 5
 
 replicated='nder-replicated matches: 0'
+wait_for_cluster "$old" "$replicated"
 if [[ $procedure == rolling ]]; then
-	wait_for_cluster "$new" "$replicated"
-	"$new" backup --output matches.gz
 	for index in "${!nodes[@]}"; do
 		started_at=$SECONDS
 		stop_node "${nodes[index]}"
@@ -101,13 +104,21 @@ else
 	for pid in "${publisher_pids[@]}"; do wait "$pid"; done
 	publisher_pids=()
 	for id in "${nodes[@]}"; do stop_node "$id"; done
+	[[ $security == plain ]] || "$new" credentials >>commands.log
 	for index in "${!nodes[@]}"; do start_node "$new" "$index"; done
 	wait_for_cluster "$new" "$replicated"
-	"$new" replay --match before --output - | cmp - before.h264
+	"$old" publish --match live-0 --duration 1s --ack-log live-0.continued >>commands.log 2>&1
+	cat live-0.continued >>live-0.acks
 fi
 "$new" publish --match later --duration 3s --ack-log later.acks >later.publisher 2>&1
 ((${#publisher_pids[@]} == 0)) || kill -INT "${publisher_pids[@]}"
 for pid in "${publisher_pids[@]}" "${viewer_pids[@]}"; do wait "$pid"; done
+check_fixtures
+check_old_commands
+./verify-acks ./*.acks
+restore_old_backup
+check_fixtures
+continue_fixtures
 ./verify-acks ./*.acks
 "$new" status | sed -n '1,2p;/^Nodes/,$p'
 

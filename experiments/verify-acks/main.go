@@ -1,6 +1,6 @@
 // Command verify-acks compares the logs of `tuvalo publish --ack-log` with replays.
 // It exits 0 only if every acknowledged frame is replayed byte for byte.
-// journal/archive-power-loss.md describes its use.
+// journal/decisions/archive-power-loss.md describes its use.
 package main
 
 import (

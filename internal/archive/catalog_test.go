@@ -118,7 +118,7 @@ func (c *testCluster) importFrom(id string) {
 	c.updateMatch("m", func(match *cluster.MatchRecord) { *match = nodeapi.MergeRecord(*match, []nodeapi.Replica{answer}) })
 }
 
-// listArchiveReports hears the latest process of each node, unless it has stopped or isCutFromCatalog.
+// listArchiveReports returns the report of the latest process of each node, unless it has stopped or isCutFromCatalog.
 func (c *testCluster) listArchiveReports() (reports []membership.Report) {
 	for _, value := range c.runningNodes.Range {
 		if node := value.(*testNode); !node.isCutFromCatalog.Load() && !c.IsRemovedArchive(node.id) {
@@ -166,7 +166,7 @@ func (c *testCluster) getMatch(id string) cluster.MatchRecord {
 	return c.matches[id].MatchRecord
 }
 
-// grantEpoch creates a match on nodeIDs or replaces its epoch. It opens a ledger if two of its nodes are heard.
+// grantEpoch creates a match on nodeIDs or replaces its epoch. It opens a ledger if two of its nodes are reporting.
 func (c *testCluster) grantEpoch(id string, timestampBase time.Duration) cluster.Assignment {
 	processes := replication.ListProcesses(clock.Now(), c.listArchiveReports())
 	return c.updateStoredMatch(id, func(match *store.Match) {
@@ -205,7 +205,7 @@ func (c *testCluster) recordInterruption(id string) {
 	})
 }
 
-// recordResumption makes an interrupted match live in the same epoch. It opens a ledger if two nodes are heard.
+// recordResumption makes an interrupted match live in the same epoch. It opens a ledger if two nodes are reporting.
 func (c *testCluster) recordResumption(id string) cluster.Assignment {
 	processes := replication.ListProcesses(clock.Now(), c.listArchiveReports())
 	return c.updateStoredMatch(id, func(match *store.Match) {
@@ -249,7 +249,7 @@ func (c *testCluster) addHolder(id, node string) {
 }
 
 // waitForDecision waits until every ledger of a match but the last is decided, the last of a
-// live match names the heard processes, and each of ids has stored that record.
+// live match names the reporting processes, and each of ids has stored that record.
 func (c *testCluster) waitForDecision(id string, ids ...string) (match cluster.MatchRecord) {
 	c.t.Helper()
 	testenv.WaitUntil(c.t, testTimeout, func() error {

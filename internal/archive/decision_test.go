@@ -138,7 +138,7 @@ func TestCloneOfAVoterProvesNoAbsence(t *testing.T) {
 	c.waitForReplay("m", "map[1:[{1 20}]] [] complete")
 }
 
-// Node a may be a snapshot that has saved further frames with c. See journal/hg29-restart-without-third-node.md.
+// Node a may be a snapshot that has saved further frames with c. See journal/bugs/hg29-restart-without-third-node.md.
 func TestUnfinishedMatchNeedsItsThirdNodeAfterARestartOfTheOthers(t *testing.T) {
 	c := startWithoutRepair(t, 10)
 	c.cutPower(nodeIDs...)
@@ -177,7 +177,7 @@ func TestEncoderThatReturnsAfterAFailedTakeoverSavesAgain(t *testing.T) {
 	w.waitForState("[{1 20}]")
 }
 
-// The origin reaches the nodes before the coordinators have heard them.
+// The origin reaches the nodes before the coordinators have had contact with them.
 func TestMatchThatStartsWithoutALedgerLosesNothing(t *testing.T) {
 	c := startCluster(t, Config{})
 	c.isDriverPaused.Store(true)
@@ -192,7 +192,7 @@ func TestMatchThatStartsWithoutALedgerLosesNothing(t *testing.T) {
 	c.waitForReplay("m", "map[1:[{1 10}]] [] complete")
 }
 
-// The End has reached one node, and its origin has crashed before a coordinator heard of it.
+// The End has reached one node, and its origin has crashed before a coordinator learned of it.
 func TestDecisionRecordsAnEndThatTheFenceFinds(t *testing.T) {
 	c := startWithoutRepair(t, 10)
 	end := record.NewMarker(record.TypeEnd, "m", protocol.FrameID{Epoch: 1, Sequence: 10})

@@ -53,7 +53,7 @@ func TestReplacedProcessCastsNoVoteOnALaterMatch(t *testing.T) {
 
 func TestEachNewDiskVotesInPlaceOfTheLast(t *testing.T) {
 	c := startCluster(t, Config{})
-	grant := c.grantEpoch("m", 0) // as if the coordinators had not heard of the new disk of a
+	grant := c.grantEpoch("m", 0) // as if the coordinators had not learned of the new disk of a
 	c.nodes["a"].stop()
 	c.startNode("a", archivetest.NewDisk())
 	w := c.openWriter(grant, 0)

@@ -143,7 +143,7 @@ func TestEndCompletesNoListingWithAFrameThatTheDecisionCanOmit(t *testing.T) {
 	c.requireReplay("m", "map[1:[{1 15} {21 30}]] [{1 16 20}] complete")
 }
 
-// The origin has crashed after a and c had confirmed the End, and before a coordinator heard of it.
+// The origin has crashed after a and c had confirmed the End, and before a coordinator learned of it.
 func TestDecisionOnALedgerKeepsItsEndOnAQuorum(t *testing.T) {
 	c := startWithoutRepair(t, 10)
 	end := record.NewMarker(record.TypeEnd, "m", protocol.FrameID{Epoch: 1, Sequence: 10})

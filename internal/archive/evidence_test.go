@@ -220,7 +220,7 @@ func (c *testCluster) rebuildRecord(id string) {
 
 func TestDisksThatAreOlderThanARecoveredMatchDenyItsFrames(t *testing.T) {
 	c := startCluster(t, Config{})
-	c.isDriverPaused.Store(true) // so that a and b never hear of the match
+	c.isDriverPaused.Store(true) // so that a and b never learn of the match
 	assignment := c.grantEpoch("m", 0)
 	c.cutPower("a", "b")
 	w := c.openWriter(assignment, 0).appendFrames(1, 10)

@@ -59,7 +59,10 @@ func TestFindEndedMatchesNeedsOneNodeAndFencesNothing(t *testing.T) {
 	c.cutPower("b")
 	successor := ended.assignment
 	successor.Epoch++
-	matches := append(slices.Repeat([]cluster.Assignment{live.assignment}, 2500), ended.assignment, successor) // several requests
+	// These make several requests. With the race detector, as many summaries of frames would take much of ResponseTimeout.
+	absent := live.assignment
+	absent.Match, absent.Incarnation = "absent", ""
+	matches := append(slices.Repeat([]cluster.Assignment{absent}, 2500), live.assignment, ended.assignment, successor)
 	var found map[string]protocol.FrameID
 	testenv.WaitUntil(t, testTimeout, func() error { // as coordinators do, because a node that exceeds ResponseTimeout is skipped
 		startedAt := time.Now()

@@ -79,7 +79,7 @@ func (s *Security) verifyClaims(purpose Purpose, signed string) (*assignmentClai
 }
 
 // parseAssignment caches valid signatures, because all viewers of a match present
-// the same route. See journal/tls-handshakes.md. The result is shared and read-only.
+// the same route. See journal/decisions/tls-handshakes.md. The result is shared and read-only.
 func (s *Security) parseAssignment(signed string) (*assignmentClaims, error) {
 	if cached := s.verifiedAssignments.get(signed); cached != nil {
 		return cached, nil

@@ -14,7 +14,7 @@ const (
 )
 
 // signatureCache holds the content of JWTs whose signatures are valid. It is emptied when it is full, and
-// signatureCacheLifetime after its first entry. Entries are shared and read-only. See journal/tls-handshakes.md.
+// signatureCacheLifetime after its first entry. Entries are shared and read-only. See journal/decisions/tls-handshakes.md.
 type signatureCache[Content any] struct {
 	mutex   sync.Mutex
 	entries map[string]*Content // nil while no timer is pending

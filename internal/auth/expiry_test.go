@@ -55,7 +55,7 @@ func TestInvalidPublicCertificateKeepsThePreviousOne(t *testing.T) {
 			t.Error("a chain whose first two certificates are valid was not reloaded")
 		}
 
-		leaf, issuer, upperIssuer := createChainWithIntermediates(t)
+		leaf, issuer, upperIssuer, _ := createChainWithIntermediates(t)
 		block, _ := pem.Decode(issuer)
 		block.Bytes[len(block.Bytes)-1] ^= 1
 		for name, content := range map[string][]byte{
@@ -65,6 +65,36 @@ func TestInvalidPublicCertificateKeepsThePreviousOne(t *testing.T) {
 		} {
 			if !isReloaded(slices.Concat(leaf, upperIssuer, issuer)) || !isReloaded(slices.Concat(leaf, issuer, upperIssuer)) || isReloaded(content) {
 				t.Errorf("%s: expected only the complete chains before it to be reloaded", name)
+			}
+		}
+	})
+}
+
+func TestChainThatTheHostsRootsNoLongerVerifyKeepsThePreviousOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		leaf, issuer, upperIssuer, root := createChainWithIntermediates(t)
+		block, _ := pem.Decode(upperIssuer)
+		block.Bytes[len(block.Bytes)-1] ^= 1
+		f := newFixture(t)
+		otherAuthority := testenv.Must(os.ReadFile(filepath.Join(f.directory, CAFile)))(t)
+		for name, test := range map[string]struct {
+			content        []byte
+			expectedReload bool
+		}{
+			"cut after the first intermediate": {slices.Concat(leaf, issuer), false},
+			"wrong bit in the last signature":  {slices.Concat(leaf, issuer, pem.EncodeToMemory(block)), false},
+			"complete":                         {slices.Concat(leaf, issuer, upperIssuer, root), true},
+			"unknown authority":                {append(testenv.Must(os.ReadFile(f.relay.InternalFiles().CertFile))(t), otherAuthority...), true},
+		} {
+			path := filepath.Join(t.TempDir(), "public.pem")
+			testenv.RequireNoError(t, os.WriteFile(path, slices.Concat(leaf, issuer, upperIssuer), 0o600))
+			security := testenv.Must(Load(Options{Directory: filepath.Join(f.directory, "relay"), Role: cluster.RoleRelay, PublicCertFile: path}))(t)
+			security.publicRoots = x509.NewCertPool()
+			security.publicRoots.AppendCertsFromPEM(root)
+			previous := security.publicCertificate.get()
+			testenv.RequireNoError(t, os.WriteFile(path, test.content, 0o600))
+			if time.Sleep(reloadInterval); (security.publicCertificate.get() != previous) != test.expectedReload {
+				t.Errorf("%s: reloaded = %t, expected %t", name, !test.expectedReload, test.expectedReload)
 			}
 		}
 	})
@@ -85,7 +115,7 @@ func TestCertificateExpiryIncludesTheAuthority(t *testing.T) {
 }
 
 // createChainWithIntermediates returns PEM text. leaf includes the private key.
-func createChainWithIntermediates(t *testing.T) (leaf, lower, upper []byte) {
+func createChainWithIntermediates(t *testing.T) (leaf, lower, upper, root []byte) {
 	var issuer *x509.Certificate
 	var issuerKey ed25519.PrivateKey
 	var blocks [][]byte
@@ -102,7 +132,7 @@ func createChainWithIntermediates(t *testing.T) (leaf, lower, upper []byte) {
 		issuer, issuerKey = template, key
 	}
 	keyBlock := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: testenv.Must(x509.MarshalPKCS8PrivateKey(issuerKey))(t)})
-	return slices.Concat(keyBlock, blocks[3]), blocks[2], blocks[1]
+	return slices.Concat(keyBlock, blocks[3]), blocks[2], blocks[1], blocks[0]
 }
 
 // Clients that trust the newer root ignore its cross-certificate, so that may use SHA-1.

@@ -16,9 +16,10 @@ import (
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
+// The host lacks the root of this chain.
 func TestKnownBugHG108ChainWithADamagedEndReplacesTheValidOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		leaf, issuer, upperIssuer := createChainWithIntermediates(t)
+		leaf, issuer, upperIssuer, _ := createChainWithIntermediates(t)
 		block, _ := pem.Decode(upperIssuer)
 		block.Bytes[len(block.Bytes)-1] ^= 1
 		var failures []string

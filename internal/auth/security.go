@@ -32,6 +32,7 @@ type Security struct {
 	authorityExpiry   atomic.Pointer[time.Time] // of the issuer of nodeCertificate
 	nodeCertificate   *reloader[*tls.Certificate]
 	publicCertificate *reloader[*tls.Certificate]
+	publicRoots       *x509.CertPool // nil for those of the host
 	tokenKeys         *reloader[[]tokenKey]
 	tokenAudience     string
 	verifiedTokens    signatureCache[signedClaims]
@@ -144,7 +145,34 @@ func (s *Security) parseRenewedKeyPair(contents [][]byte) (*tls.Certificate, err
 	case len(issuers) == 0 && len(previousIssuers) > 0 && !bytes.Equal(previousIssuers[0].RawIssuer, previousIssuers[0].RawSubject):
 		return nil, errors.New("the file has no intermediate certificate, unlike the previous one; if it needs none, restart the node")
 	}
-	return certificate, nil
+	return certificate, s.checkPathToRoot(certificate, *s.publicCertificate.value.Load())
+}
+
+// checkPathToRoot rejects renewed if it leads to an authority through which publicRoots verify previous, but they do not
+// verify renewed. The chain of any other authority passes, because clients may have a root that the host lacks.
+func (s *Security) checkPathToRoot(renewed, previous *tls.Certificate) error {
+	_, err := s.verifyPublicChain(renewed, time.Now())
+	if err == nil {
+		return nil
+	}
+	_, previousEnd := getValidityPeriod(previous)
+	paths, _ := s.verifyPublicChain(previous, slices.MinFunc([]time.Time{time.Now(), previousEnd}, time.Time.Compare))
+	authorities, chain := slices.Concat(paths...), append(listIssuers(renewed), renewed.Leaf)
+	for _, certificate := range chain {
+		hasIssuerName := func(other *x509.Certificate) bool { return bytes.Equal(other.RawSubject, certificate.RawIssuer) }
+		if !slices.ContainsFunc(chain, hasIssuerName) && slices.ContainsFunc(authorities, hasIssuerName) {
+			return fmt.Errorf("the host's roots verify the previous chain but not this one; if it is valid, restart the node: %w", err)
+		}
+	}
+	return nil
+}
+
+func (s *Security) verifyPublicChain(certificate *tls.Certificate, now time.Time) ([][]*x509.Certificate, error) {
+	options := x509.VerifyOptions{Roots: s.publicRoots, Intermediates: x509.NewCertPool(), CurrentTime: now}
+	for _, issuer := range listIssuers(certificate) {
+		options.Intermediates.AddCert(issuer)
+	}
+	return certificate.Leaf.Verify(options)
 }
 
 // isSignedBy reports whether one of issuers has signed certificate, and the same holds for that one if the others name its issuer.

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// AliasStemLength is the most characters that an alias takes from the original ID. That leaves room for the suffix
+	// AliasStemLength is the most characters that an alias takes from the original ID. That leaves space for the suffix
 	// in a match ID of 128 characters.
 	AliasStemLength = 115
 	// AliasSeparator follows those characters.

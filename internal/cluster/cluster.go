@@ -37,7 +37,7 @@ type Node struct {
 	Cluster     Identity `json:"cluster,omitempty"`
 	// Site is the node's --site, such as a region or a rack. It may be empty.
 	Site string `json:"site,omitempty"`
-	// Live is true while the coordinator hears the node's heartbeats.
+	// Live is true while the coordinator receives the node's heartbeats.
 	Live     bool `json:"live"`
 	Draining bool `json:"draining,omitempty"`
 	// Stalling is true while the node's host keeps withholding CPU time, and for 30 s after that.
@@ -71,7 +71,7 @@ type Assignment struct {
 	// Nonce is random for each epoch. If the coordinators lose their data and grant an
 	// epoch twice, archive nodes refuse the second grant by it.
 	Nonce uint32 `json:"nonce,omitempty"`
-	// OriginInstances identify the processes of Origins that were heard before the epoch
+	// OriginInstances identify the processes of Origins that were reporting before the epoch
 	// was granted. Routes omit them.
 	OriginInstances []uint64 `json:"origin_instances,omitempty"`
 	// ScheduledKbps is the bitrate that relays reserve for a viewer until they know the encoder's.
@@ -163,7 +163,7 @@ func (m *MatchRecord) CheckRecorded() error {
 // Load is what a node reports about itself with each heartbeat.
 type Load struct {
 	// Utilization is the used fraction of the node's scarcest resource. At 1 it
-	// has no room for new work.
+	// has no capacity for new work.
 	Utilization  float64           `json:"utilization"`
 	CoreCount    int               `json:"core_count,omitempty"`
 	ViewerCount  int               `json:"viewer_count,omitempty"`
@@ -191,7 +191,7 @@ type Load struct {
 	// Full is true while new viewers are refused. Overloaded is also true while a relay sheds viewers.
 	Full       bool `json:"full,omitempty"`
 	Overloaded bool `json:"overloaded,omitempty"`
-	// Standbys counts the standbys that a relay has promised room, by the relay that carries
+	// Standbys counts the standbys that a relay has reserved capacity, by the relay that carries
 	// their viewers' frames. The key is empty for clients that do not name it.
 	Standbys map[string]int `json:"standbys,omitempty"`
 }
@@ -260,7 +260,7 @@ type Status struct {
 	Health    Health       `json:"health"`
 	HasQuorum bool         `json:"has_quorum"`
 	Nodes     []NodeStatus `json:"nodes"`
-	// Incomplete is true until the coordinator has had time to hear every live node.
+	// Incomplete is true until the coordinator has had time to get a heartbeat from every live node.
 	Incomplete bool `json:"incomplete,omitempty"`
 	// Replication is nil while it is unknown.
 	Replication *ReplicationStatus `json:"replication"`

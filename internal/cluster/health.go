@@ -47,7 +47,7 @@ type Health struct {
 // Audience counts a cluster's viewers. A viewer that changes relay counts once.
 type Audience struct {
 	ViewerCount int `json:"viewer_count"`
-	// UnprotectedCount viewers have no standby for which another relay has promised room.
+	// UnprotectedCount viewers have no standby for which another relay has reserved capacity.
 	UnprotectedCount int            `json:"unprotected_viewer_count"`
 	ByMatch          map[string]int `json:"by_match,omitempty"`
 }
@@ -56,11 +56,11 @@ type Audience struct {
 type Observation struct {
 	// State is one word for the node's condition, such as "ready" or "down".
 	State string `json:"state,omitempty"`
-	// Stale marks a live node whose Load is out of date, because this coordinator does not hear it.
+	// Stale marks a live node whose Load is out of date, because this coordinator has no contact with it.
 	Stale bool `json:"stale,omitempty"`
 	// Silent marks a node that is not live but has not announced its exit, so it may still run.
 	Silent bool `json:"silent,omitempty"`
-	// Process is random for each process of the node, and 0 if this coordinator has heard none.
+	// Process is random for each process of the node, and 0 if this coordinator has had contact with none.
 	Process uint64 `json:"process,omitempty,string"`
 	// ExitedProcess is the latest Process that has announced its exit to this coordinator.
 	ExitedProcess uint64 `json:"exited_process,omitempty,string"`

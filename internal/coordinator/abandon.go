@@ -142,13 +142,13 @@ func (t *nodeTable) selectPublishingMatches(isSelected func(cluster.MatchLoad) b
 	return publishing
 }
 
-// hasLateOrigin is true if the coordinators that hear the origins of match should judge it. This one may also lack CPU
+// hasLateOrigin is true if the coordinators that have contact with the origins of match should judge it. This one may also lack CPU
 // time for their heartbeats, and would have even less if it asked the archive nodes about all their matches.
 func (t *nodeTable) hasLateOrigin(match *cluster.Assignment) bool {
-	return slices.ContainsFunc(match.Origins, t.isHeardOnlyByPeers)
+	return slices.ContainsFunc(match.Origins, t.reportsOnlyToPeers)
 }
 
-func (t *nodeTable) isHeardOnlyByPeers(id string) bool {
+func (t *nodeTable) reportsOnlyToPeers(id string) bool {
 	return t.reports[id].Live && !t.isolated && !isReportCurrent(t.reports[id])
 }
 

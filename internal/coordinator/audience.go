@@ -27,7 +27,7 @@ type matchViewerCount struct {
 	viewerCount int
 }
 
-// audienceHistory holds the recent samples of each relay that this coordinator hears, oldest first. It is immutable.
+// audienceHistory holds the recent samples of each relay that this coordinator is in contact with, oldest first. It is immutable.
 type audienceHistory map[string][]audienceSample
 
 // addReports returns the history that follows h once table has been built at now.
@@ -87,7 +87,7 @@ func (s *server) handleDepartedRelays(request *http.Request, match string) (any,
 }
 
 // hasRelayDeparted reports whether the relay has announced its exit, or has a recent heartbeat without match.
-// A relay that this coordinator does not hear may still have viewers.
+// A relay that this coordinator has no contact with may still have viewers.
 func (t *nodeTable) hasRelayDeparted(now time.Duration, id, match string) bool {
 	report, isKnown := t.reports[id]
 	if observation := report.GetObservation(now); !isKnown || observation.Silent || observation.Stale {

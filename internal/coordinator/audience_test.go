@@ -55,7 +55,7 @@ func TestUnheardRelayHasDepartedOnlyIfItAnnouncedItsExit(t *testing.T) {
 		node := cluster.Node{ID: "relay", Role: cluster.RoleRelay, InternalURL: "http://relay", Live: !test.hasExited}
 		testenv.Must(registry.HandleHeartbeat(time.Second, &membership.Heartbeat{NodeStatus: cluster.NodeStatus{Node: node}, Instance: 1}))(t)
 		report := registry.ListReports()[0]
-		report.Live = test.isLive // another coordinator may hear it
+		report.Live = test.isLive // another coordinator may have contact with it
 		table := &nodeTable{reports: map[string]membership.Report{"relay": report}}
 		if hasDeparted := table.hasRelayDeparted(time.Minute, "relay", "final"); hasDeparted != test.hasExited {
 			t.Errorf("%+v: 59s after the last heartbeat, hasRelayDeparted is %v", test, hasDeparted)

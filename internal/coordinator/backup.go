@@ -54,7 +54,7 @@ func (s *server) handleBackup(request *http.Request, _ string) (any, error) {
 func (s *server) checkCatalogComplete(ctx context.Context) error {
 	startup, cancel := context.WithTimeout(ctx, 2*membership.LivenessTimeout)
 	defer cancel()
-	for !s.nodes.Load().hasHeardEveryNode() {
+	for !s.nodes.Load().knowsEveryNode() {
 		if wait.Sleep(startup, refreshInterval) != nil {
 			return errStarting
 		}
@@ -81,7 +81,7 @@ func (s *server) handleRestore(request *http.Request, _ string) (any, error) {
 	if err := httpapi.ReadJSON(request, maxRestoreSize, &page); err != nil {
 		return nil, err
 	}
-	if !s.nodes.Load().hasHeardEveryNode() {
+	if !s.nodes.Load().knowsEveryNode() {
 		return nil, errStarting
 	}
 	if ids := slices.Concat(page.ArchiveNodes, page.RemovedArchiveNodes); len(ids) > membership.MaxNodeCount || slices.Contains(ids, "") {

@@ -54,7 +54,7 @@ type Config struct {
 	Webhook        webhook.Config   `embed:"" prefix:"webhook-"`
 	ObjectStore    objecttier.Flags `embed:""`
 	// ForceNewCluster recovers from the loss of two coordinators' disks. It is off
-	// because it discards writes that only those two had. See journal/coordinator-rejoin.md.
+	// because it discards writes that only those two had. See journal/decisions/coordinator-rejoin.md.
 	ForceNewCluster bool                     `help:"Make this coordinator's disk the only etcd member. Use once, after the other two disks are lost."`
 	Etcd            consensus.ExternalConfig `embed:"" prefix:"etcd-"`
 	EtcdPrefix      string                   `default:"/tuvalo/" help:"Prefix of all etcd keys."`

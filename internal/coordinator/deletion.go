@@ -69,7 +69,7 @@ func (s *server) checkMatchIdle(ctx context.Context, match cluster.MatchRecord) 
 			answerCount++
 		}
 		_, isMember := table.reports[origin.ID]
-		mayHaveOrigin = mayHaveOrigin || isMember || !table.hasHeardEveryNode()
+		mayHaveOrigin = mayHaveOrigin || isMember || !table.knowsEveryNode()
 	}
 	switch {
 	case answerCount == 0 && mayHaveOrigin:

@@ -17,7 +17,7 @@ func TestNewMatchGetsASilentArchiveNodeOnlyAfterStartup(t *testing.T) {
 	testenv.RequireNoError(t, (&nodeTable{complete: true}).checkChosenArchives(ids))
 }
 
-// The restored coordinator has forgotten that archive-0 was removed, and hears no archive node.
+// The restored coordinator has forgotten that archive-0 was removed, and is in contact with no archive node.
 func TestMatchThatStartsInAnArchiveOutageGetsOnlyHeardVoters(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Spec{Coordinators: 1, Origins: 1, Relays: 1, Archives: 4}, Config{})

@@ -28,7 +28,7 @@ const (
 
 // handleForcedEnd ends a match as a new encoder without frames would: it takes the next epoch,
 // which fences the current encoder, and stores that epoch's End. Like such an encoder, a publish
-// token cannot replace an active one. It is idempotent. See journal/match-life-cycle.md.
+// token cannot replace an active one. It is idempotent. See journal/decisions/match-life-cycle.md.
 func (s *server) handleForcedEnd(request *http.Request, id string) (any, error) {
 	ctx, condition := request.Context(), getPrecondition(request)
 	_, adminError := joins.AuthorizeRequest(s.security, request, []auth.Scope{auth.ScopeAdmin})

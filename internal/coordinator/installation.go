@@ -16,7 +16,7 @@ import (
 
 // Without credentials and --cluster-id, empty coordinators at known addresses are either a rebuilt cluster or another
 // one. They refuse the running nodes of an earlier installation until an operator restores it.
-// See journal/ld19-shared-coordinator-address.md.
+// See journal/bugs/ld19-shared-coordinator-address.md.
 
 const (
 	maxInstallationLength   = 64
@@ -93,7 +93,7 @@ func (s *server) checkInstallation(heartbeat *membership.Heartbeat) (string, err
 }
 
 // admitRefusedNodes admits the running nodes of earlier installations. It returns a retryable error until
-// they have had time to register, because a restore must hear the archive nodes.
+// they have had time to register, because a restore needs the heartbeats of the archive nodes.
 func (s *server) admitRefusedNodes(ctx context.Context) error {
 	ids := s.refusedInstallations.listRecent()
 	for _, id := range ids {

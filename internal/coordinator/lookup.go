@@ -99,9 +99,9 @@ func (s *server) lookUpRecord(ctx context.Context, id string, isStart bool) (cat
 
 // lookUpMatch also doubts that a match has not started while archive nodes may still register.
 func (s *server) lookUpMatch(ctx context.Context, id string) (catalog.Lookup, error) {
-	hasHeardEveryNode := s.nodes.Load().hasHeardEveryNode() // before the read, which an import could follow
+	knowsEveryNode := s.nodes.Load().knowsEveryNode() // before the read, which an import could follow
 	lookup, err := s.lookUpRecord(ctx, id, false)
-	if !hasHeardEveryNode && lookup.Epoch == 0 {
+	if !knowsEveryNode && lookup.Epoch == 0 {
 		lookup.Doubt = errStarting
 	}
 	return lookup, err
@@ -110,7 +110,7 @@ func (s *server) lookUpMatch(ctx context.Context, id string) (catalog.Lookup, er
 // isDoubtLasting reports whether the archive nodes that are down in table suffice for a catalog.Lookup.Doubt.
 func (s *server) isDoubtLasting(table *nodeTable) bool {
 	down := slices.DeleteFunc(s.catalog.ListUncomparedNodes(), func(id string) bool { return table.reports[id].Live })
-	return table.hasHeardEveryNode() && len(down) >= nodeapi.Quorum
+	return table.knowsEveryNode() && len(down) >= nodeapi.Quorum
 }
 
 // readMatch returns the record of id only if it is current.

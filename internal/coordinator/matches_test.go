@@ -165,7 +165,7 @@ func TestMatchLifeCycleSurvivesRestart(t *testing.T) {
 	for _, path := range []string{"b/watch", "b/publish", "c/watch", "c/publish"} {
 		testenv.RequireCode(t, f.callAPI(0, http.MethodPost, "/v1/matches/"+path, nil), protocol.CodeMatchEnded)
 	}
-	f.waitForCondition("the restarted coordinator hears relay-0", func() bool { return f.findNodeStatus("relay-0").Ready })
+	f.waitForCondition("the restarted coordinator is in contact with relay-0", func() bool { return f.findNodeStatus("relay-0").Ready })
 	testenv.RequireNoError(t, f.callAPI(0, http.MethodGet, "/v1/matches/b/replay-ticket", nil))
 	testenv.RequireCode(t, f.callAPI(0, http.MethodGet, "/v1/matches/c/replay", nil), protocol.CodeUnknownMatch)
 	records := testenv.Must(f.agents["archive-1"].ListArchiveMatches(t.Context(), "archive-1", ""))(t).Records

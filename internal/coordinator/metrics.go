@@ -35,7 +35,7 @@ func (s *server) registerMetrics(registerer prometheus.Registerer) {
 		func() float64 { return float64(len(s.store.ListLiveMatches())) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tuvalo_coordinator_unprotected_viewer_ratio",
-		Help: "The share of viewers without a standby for which another relay has promised room.",
+		Help: "The share of viewers without a standby for which another relay has reserved capacity.",
 	}, func() float64 {
 		audience := s.getStatus().Audience
 		if audience == nil || audience.ViewerCount == 0 {

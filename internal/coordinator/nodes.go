@@ -21,7 +21,7 @@ import (
 const refreshInterval = 200 * time.Millisecond
 
 // nodeTable is an immutable snapshot of every node that any coordinator knows.
-// A node that only other coordinators hear is live, with its last load heard here.
+// A node that only other coordinators have contact with is live, with its last load received here.
 type nodeTable struct {
 	reports     map[string]membership.Report
 	sortedIDs   []string
@@ -34,7 +34,7 @@ type nodeTable struct {
 	outdated map[string]bool
 	// complete is true once every live node has had time to appear.
 	complete bool
-	// isolated is true while this coordinator hears no other node. Live is then out of date.
+	// isolated is true while this coordinator is in contact with no other node. Live is then out of date.
 	isolated bool
 	// reachedExpectedNodes is true once Config.ExpectedNodes, if set, have been ready.
 	reachedExpectedNodes bool
@@ -128,8 +128,8 @@ func (t *nodeTable) buildIndexes() (readyCount int) {
 	return readyCount
 }
 
-// hasHeardEveryNode reports whether the absence of a node is evidence that it is down.
-func (t *nodeTable) hasHeardEveryNode() bool { return t.complete || t.reachedExpectedNodes }
+// knowsEveryNode reports whether the absence of a node is evidence that it is down.
+func (t *nodeTable) knowsEveryNode() bool { return t.complete || t.reachedExpectedNodes }
 
 func (s *server) listArchiveReports() []membership.Report {
 	return s.nodes.Load().listReports(cluster.RoleArchive)

@@ -23,7 +23,7 @@ func (s *server) openObjectTier() (err error) {
 		GetRank: s.getCoordinatorRank, ListArchives: s.listArchiveReports,
 		DeleteCopies: s.catalog.StoreTombstone, DeleteMatch: s.catalog.DeleteMatch,
 		MayLackRecords: func() bool {
-			return !s.nodes.Load().hasHeardEveryNode() || len(s.catalog.ListUncomparedNodes()) >= nodeapi.Quorum
+			return !s.nodes.Load().knowsEveryNode() || len(s.catalog.ListUncomparedNodes()) >= nodeapi.Quorum
 		},
 	})
 	if s.objects != nil {

@@ -13,20 +13,22 @@ import (
 )
 
 // An epoch gains origins but never loses one. An origin that seems dead may have the encoder or
-// its End, so every probe and fence must include it. See journal/hg38-replacement-origin.md.
+// its End, so every probe and fence must include it. See journal/bugs/hg38-replacement-origin.md.
 
 // maxEpochOriginCount keeps a route with the longest node IDs within auth.MaxTokenSize.
 const maxEpochOriginCount = 16
 
 // handleListOrigins also replaces an unavailable origin, if the caller has the grant of the current epoch.
 func (s *server) handleListOrigins(request *http.Request, id string) (any, error) {
-	if request.URL.Query().Has("require_quorum") && !s.store.HasQuorum() {
+	query := request.URL.Query()
+	if query.Has("require_quorum") && !s.store.HasQuorum() {
 		return nil, store.ErrNoQuorum
 	}
 	ctx := request.Context()
 	record, err := s.findMatch(ctx, id, acceptRecord)
-	if live := s.store.GetLiveMatch(id); live != nil && request.URL.Query().Get("grant_id") == formatGrantID(live.Record.Assignment) {
-		if origin := s.chooseReplacementOrigin(live.Record.Assignment, getVerifiedToken(request).KeyID); origin != "" {
+	if live := s.store.GetLiveMatch(id); live != nil && query.Get("grant_id") == formatGrantID(live.Record.Assignment) {
+		keyID := getVerifiedToken(request).KeyID
+		if origin := s.chooseReplacementOrigin(live.Record.Assignment, query[protocol.UnreachableParameter], keyID); origin != "" {
 			record.MatchRecord = s.addOrigin(ctx, live.Record, origin)
 		}
 	}
@@ -41,21 +43,23 @@ func formatGrantID(match cluster.Assignment) string {
 }
 
 // chooseReplacementOrigin returns "" if enough origins of match are available, or if no other origin is.
-// A full origin may refuse the encoder, so unless it has it already, it counts only while no other has room.
-// The same holds for a stalling origin.
-func (s *server) chooseReplacementOrigin(match cluster.Assignment, keyID string) (id string) {
+// A full origin may refuse the encoder, so unless it has it already, it counts only while no other has capacity.
+// The same holds for a stalling origin, and for one that is unreachable for the encoder. The encoder's own link may be the
+// cause of that, so it gets at most one available origin more than cluster.OriginCount.
+func (s *server) chooseReplacementOrigin(match cluster.Assignment, unreachable []string, keyID string) (id string) {
 	table := s.nodes.Load()
 	available := slices.DeleteFunc(slices.Clone(match.Origins), func(id string) bool { return !table.reports[id].IsAvailable() })
 	admitting := slices.DeleteFunc(slices.Clone(available), func(id string) bool {
 		origin := table.reports[id].NodeStatus
-		return origin.Stalling || !table.hasRoom(origin) && !table.getOriginLoads()[originMatch{id, match.Key()}].isActive
+		return origin.Stalling || !table.hasCapacity(origin) && !table.getOriginLoads()[originMatch{id, match.Key()}].isActive ||
+			len(available) <= cluster.OriginCount && slices.Contains(unreachable, id)
 	})
 	candidates, err := table.listOriginsWithKey(keyID)
-	if err != nil || len(admitting) >= cluster.OriginCount || !table.hasHeardEveryNode() {
+	if err != nil || len(admitting) >= cluster.OriginCount || !table.knowsEveryNode() {
 		return ""
 	}
 	candidates = slices.DeleteFunc(slices.Clone(candidates), func(origin cluster.NodeStatus) bool {
-		return !origin.IsAvailable() || len(available) >= cluster.OriginCount && (origin.IsSlow() || !table.hasRoom(origin))
+		return !origin.IsAvailable() || len(available) >= cluster.OriginCount && (origin.IsSlow() || !table.hasCapacity(origin))
 	})
 	s.useSelector(func(selector *grant.Selector) { id = selector.ChooseOrigin(candidates, available) })
 	return id

@@ -67,5 +67,18 @@ func TestMatchWhoseOriginsAreFullGetsOneWithRoom(t *testing.T) {
 	requireEqual(t, "origin count while all are full", countOrigins(), 3)
 	assigned := f.getRecord(0, "final").Origins
 	setUtilization(slices.DeleteFunc(ids, func(id string) bool { return slices.Contains(assigned, id) })[0], 0.5)
-	requireEqual(t, "origin count once one has room", countOrigins(), 4)
+	requireEqual(t, "origin count once one has capacity", countOrigins(), 4)
+}
+
+func TestEncoderGetsOneReplacementForOriginsThatItCannotReach(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Spec{Coordinators: 1, Origins: 4, Relays: 1}, Config{})
+	first := f.startMatch(0, "final")
+	countOrigins := func(query string) int {
+		return len(testenv.Must(fetchReply[protocol.OriginList](f, 0, http.MethodGet, "/v1/matches/final/origins?"+query))(t).Origins)
+	}
+	const unreachable = "&unreachable=origin-0&unreachable=origin-1&unreachable=origin-2&unreachable=origin-3"
+	requireEqual(t, "origin count for another grant", countOrigins("grant_id=other"+unreachable), 2)
+	f.waitForCondition("one origin is added", func() bool { return countOrigins("grant_id="+first.ID+unreachable) == 3 })
+	requireEqual(t, "origin count after a further request", countOrigins("grant_id="+first.ID+unreachable), 3)
 }

@@ -26,7 +26,7 @@ const (
 	maxConcurrentGrants = 4096
 	// probeTimeout covers the TCP, TLS, WebSocket and subscribe round trips between distant sites.
 	probeTimeout = 700 * time.Millisecond
-	// deadProbeTimeout applies to an origin that no coordinator hears.
+	// deadProbeTimeout applies to an origin that no coordinator is in contact with.
 	deadProbeTimeout = 150 * time.Millisecond
 	// selectorLifetime is how long a selector misses other coordinators' grants and ended matches.
 	selectorLifetime = time.Second
@@ -127,11 +127,11 @@ func (s *server) startMatch(ctx context.Context, match store.Match, keyID string
 	switch {
 	case err != nil:
 		return store.Match{}, err
-	case !table.hasHeardEveryNode() && (len(origins) < cluster.OriginCount || len(archives) < grant.ArchiveCount):
+	case !table.knowsEveryNode() && (len(origins) < cluster.OriginCount || len(archives) < grant.ArchiveCount):
 		return store.Match{}, errStarting
 	case !slices.ContainsFunc(origins, func(origin cluster.NodeStatus) bool { return origin.IsAvailable() }):
 		return store.Match{}, protocol.Errorf(protocol.CodeUnavailable, "no origin is live")
-	case !slices.ContainsFunc(origins, table.hasRoom):
+	case !slices.ContainsFunc(origins, table.hasCapacity):
 		return store.Match{}, protocol.Errorf(protocol.CodeOverloaded, "every live origin is full; retry later or add an origin")
 	case len(archives) > 0 && len(archives) < grant.ArchiveCount:
 		return store.Match{}, protocol.Errorf(protocol.CodeUnavailable,
@@ -149,7 +149,7 @@ func (s *server) startMatch(ctx context.Context, match store.Match, keyID string
 	// The relays of waiting viewers already subscribe to a scheduled match's origins.
 	kept := slices.DeleteFunc(match.Origins, func(id string) bool {
 		return !slices.ContainsFunc(origins, func(origin cluster.NodeStatus) bool {
-			return origin.ID == id && table.hasRoom(origin) && !origin.IsSlow()
+			return origin.ID == id && table.hasCapacity(origin) && !origin.IsSlow()
 		})
 	})
 	s.useSelector(func(selector *grant.Selector) {
@@ -164,18 +164,18 @@ func (s *server) startMatch(ctx context.Context, match store.Match, keyID string
 
 // checkChosenArchives admits a silent node only after startup. An old disk of this coordinator may list nodes that others have replaced.
 func (t *nodeTable) checkChosenArchives(ids []string) error {
-	if !t.hasHeardEveryNode() && slices.ContainsFunc(ids, func(id string) bool { return !t.reports[id].Live }) {
+	if !t.knowsEveryNode() && slices.ContainsFunc(ids, func(id string) bool { return !t.reports[id].Live }) {
 		return errStarting
 	}
 	return nil
 }
 
-// hasRoom leaves the decision to the origin if its last report here is old.
-func (t *nodeTable) hasRoom(origin cluster.NodeStatus) bool {
+// hasCapacity leaves the decision to the origin if its last report here is old.
+func (t *nodeTable) hasCapacity(origin cluster.NodeStatus) bool {
 	return origin.IsAvailable() && (origin.Load.Utilization < 1 || clock.Now()-t.reports[origin.ID].ReceivedAt > membership.LivenessTimeout)
 }
 
-// commitEpoch leaves the epoch's first ledger to the driver if too few archive processes are heard.
+// commitEpoch leaves the epoch's first ledger to the driver if too few archive processes are reporting.
 func (s *server) commitEpoch(ctx context.Context, match store.Match) (store.Match, error) {
 	if match.Ending || !replication.ListProcesses(clock.Now(), s.listArchiveReports()).OpenLedger(&match.MatchRecord) && match.Epoch > 1 {
 		match.CloseLedger()

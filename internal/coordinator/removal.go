@@ -205,7 +205,7 @@ func (s *server) checkArchiveRemoval(ctx context.Context, node cluster.Node, acc
 		return err
 	} else if acceptsLoss {
 		return nil
-	} else if !table.hasHeardEveryNode() {
+	} else if !table.knowsEveryNode() {
 		return errStarting
 	} else if err := s.catalog.ImportMatches(ctx); err != nil {
 		return err

@@ -27,7 +27,7 @@ func (s *server) newAuditor() *replication.Auditor {
 		Store: s.store, Nodes: s.archiveClient, Sender: s.driver.Sender, Logger: s.logger,
 		ListArchives: s.listArchiveReports, GetRank: s.getCoordinatorRank,
 		IsImporting: func() bool {
-			return !s.nodes.Load().hasHeardEveryNode() || len(s.catalog.ListPendingNodes()) > 0
+			return !s.nodes.Load().knowsEveryNode() || len(s.catalog.ListPendingNodes()) > 0
 		},
 		ListOrigins:         func() []cluster.NodeStatus { return s.nodes.Load().listReportingOrigins() },
 		ExpireMatch:         s.expireMatch,

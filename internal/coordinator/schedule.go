@@ -102,7 +102,7 @@ func readSchedule(request *http.Request) (schedule protocol.Schedule, err error)
 func (s *server) newScheduledMatch(id string) (match store.Match, err error) {
 	table := s.nodes.Load()
 	origins := table.byRole[cluster.RoleOrigin]
-	if !table.hasHeardEveryNode() && len(origins) < cluster.OriginCount {
+	if !table.knowsEveryNode() && len(origins) < cluster.OriginCount {
 		return match, errStarting
 	}
 	match.Match, match.Incarnation, match.State = id, cluster.NewMatchKey(id, time.Now()), protocol.MatchScheduled

@@ -22,11 +22,11 @@ const lateReportAge = 1600 * time.Millisecond
 func (t *nodeTable) describeRelays(now time.Duration, tokenKeys []string) snapshot.Relays {
 	relays, noneReady := t.byRole[cluster.RoleRelay], t.readyCounts[cluster.RoleRelay] == 0
 	isOutdated := func(relay cluster.NodeStatus) bool { return t.outdated[relay.ID] }
-	noneHeard := noneReady && !slices.ContainsFunc(relays, isOutdated)
+	noneReporting := noneReady && !slices.ContainsFunc(relays, isOutdated)
 	described, lateCount := snapshot.Relays{TokenKeys: tokenKeys}, 0
 	for _, relay := range relays {
 		report := t.reports[relay.ID]
-		isUsable := !relay.Draining && (relay.Ready && (relay.Live || noneHeard) || noneReady && isOutdated(relay))
+		isUsable := !relay.Draining && (relay.Ready && (relay.Live || noneReporting) || noneReady && isOutdated(relay))
 		load := described.AddRelay(&report)
 		load.Unusable, load.Suspect = !isUsable, isUsable && now-report.ReceivedAt > lateReportAge
 		if load.Suspect {
@@ -102,7 +102,7 @@ func (s *server) publishSnapshots(ctx context.Context) {
 // publishSnapshot publishes nothing while this coordinator's knowledge may be older than that of the relays.
 func (s *server) publishSnapshot(ctx context.Context) {
 	table := s.nodes.Load()
-	if !s.store.HasQuorum() || !table.hasHeardEveryNode() || table.isolated {
+	if !s.store.HasQuorum() || !table.knowsEveryNode() || table.isolated {
 		return
 	}
 	mayLackRecords := s.mayLackRecords()

@@ -12,7 +12,7 @@ import (
 // catalog.Lookup.Doubt for all matches.
 func (s *server) mayLackRecords() bool {
 	table, loadCount := s.nodes.Load(), s.store.LoadCount()
-	if !table.hasHeardEveryNode() || s.refusedInstallations.checkArchivesAdmitted() != nil {
+	if !table.knowsEveryNode() || s.refusedInstallations.checkArchivesAdmitted() != nil {
 		return true
 	}
 	// Each ticket asks, so the nodes are counted once for each table and connection to etcd.

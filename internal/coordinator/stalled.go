@@ -17,7 +17,7 @@ type originMatch struct {
 // originLoad is zero for a match that an origin does not report.
 type originLoad struct {
 	isActive bool
-	// isFlowing is true if the match has had a frame within protocol.StallTimeout. A standby origin hears
+	// isFlowing is true if the match has had a frame within protocol.StallTimeout. A standby origin receives
 	// of each frame too, so it stays true while the encoder changes origin.
 	isFlowing bool
 }
@@ -42,13 +42,13 @@ func (t *nodeTable) indexOriginLoads() map[originMatch]originLoad {
 // isStalled reports whether match is live and known to have had no frame for protocol.StallTimeout.
 func (s *server) isStalled(match *cluster.MatchRecord) bool {
 	table, live := s.nodes.Load(), s.store.GetLiveMatch(match.Match)
-	if match.State != protocol.MatchLive || table.isolated || !table.hasHeardEveryNode() {
+	if match.State != protocol.MatchLive || table.isolated || !table.knowsEveryNode() {
 		return false
 	}
 	if live == nil || live.Record.Epoch != match.Epoch || clock.Now()-live.SeenAt < protocol.StallTimeout {
 		return false // the origins have not had the time to report this epoch
 	}
 	return !slices.ContainsFunc(match.Origins, func(id string) bool {
-		return table.getOriginLoads()[originMatch{id, match.Key()}].isFlowing || table.isHeardOnlyByPeers(id)
+		return table.getOriginLoads()[originMatch{id, match.Key()}].isFlowing || table.reportsOnlyToPeers(id)
 	})
 }

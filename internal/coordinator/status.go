@@ -36,14 +36,14 @@ func (s *server) getStatus() cluster.Status {
 		node.State, node.Process = health.GetNodeState(node), report.Instance
 		status.Nodes[index] = *node
 	}
-	if status.Incomplete = !table.hasHeardEveryNode(); !status.Incomplete {
-		status.Nodes = append(status.Nodes, s.listUnheardCoordinators(table)...)
+	if status.Incomplete = !table.knowsEveryNode(); !status.Incomplete {
+		status.Nodes = append(status.Nodes, s.listSilentCoordinators(table)...)
 	}
 	if len(table.audience) > 0 {
 		status.Audience = &cluster.Audience{UnprotectedCount: health.CountUnprotectedViewers(status.Nodes)}
 		status.Audience.ViewerCount, status.Audience.ByMatch = table.getViewerCounts()
 	}
-	input := health.Input{Status: &status, IsComplete: table.hasHeardEveryNode(), IsIsolated: table.isolated}
+	input := health.Input{Status: &status, IsComplete: table.knowsEveryNode(), IsIsolated: table.isolated}
 	for _, live := range s.store.ListLiveMatches() {
 		// A new match needs time to appear in its origin's heartbeat.
 		if time.Since(live.Record.StartedAt).Abs() >= membership.LivenessTimeout {
@@ -54,15 +54,15 @@ func (s *server) getStatus() cluster.Status {
 	return status
 }
 
-// listUnheardCoordinators returns those of --coordinators that have been down since this one started.
+// listSilentCoordinators returns those of --coordinators that have been down since this one started.
 // Each has the ID that was last stored for its URL, or else that URL.
-func (s *server) listUnheardCoordinators(table *nodeTable) (unheard []cluster.NodeStatus) {
-	heard := table.byRole[cluster.RoleCoordinator]
-	if len(heard) >= len(s.coordinatorURLs) { // with an external etcd, a coordinator may advertise another URL
+func (s *server) listSilentCoordinators(table *nodeTable) (silent []cluster.NodeStatus) {
+	reporting := table.byRole[cluster.RoleCoordinator]
+	if len(reporting) >= len(s.coordinatorURLs) { // with an external etcd, a coordinator may advertise another URL
 		return nil
 	}
 	for _, url := range s.coordinatorURLs {
-		if !slices.ContainsFunc(heard, func(peer cluster.NodeStatus) bool { return peer.InternalURL == url }) {
+		if !slices.ContainsFunc(reporting, func(peer cluster.NodeStatus) bool { return peer.InternalURL == url }) {
 			node := cluster.NodeStatus{Node: cluster.Node{ID: url, Role: cluster.RoleCoordinator, InternalURL: url}}
 			var revision int64
 			for _, stored := range s.store.ListNodes() {
@@ -71,10 +71,10 @@ func (s *server) listUnheardCoordinators(table *nodeTable) (unheard []cluster.No
 				}
 			}
 			node.State = health.GetNodeState(&node)
-			unheard = append(unheard, node)
+			silent = append(silent, node)
 		}
 	}
-	return unheard
+	return silent
 }
 
 // qualityLifetimePerMatch, for each match on each relay, bounds the share of a core that computeQuality takes.

@@ -18,14 +18,14 @@ func TestNodesNeedOnlyTheTokenKeysInUse(t *testing.T) {
 		role                         cluster.Role
 		accepted, nodeKeys, expected string
 	}{
-		"lacks an unused key":         {0, cluster.RoleRelay, "used unused", "used", ""},
-		"lacks a used key":            {time.Minute, cluster.RoleRelay, "used unused", "unused", "used"},
-		"its tokens have expired":     {2 * time.Hour, cluster.RoleRelay, "used unused", "unused", ""},
-		"the coordinator revoked it":  {0, cluster.RoleRelay, "unused", "unused", ""},
-		"only another role needs it":  {0, cluster.RoleOrigin, "used unused", "unused", ""},
-		"has no accepted key":         {0, cluster.RoleOrigin, "unused", "retired", "unused"},
-		"is heard only by the peers":  {0, cluster.RoleRelay, "used", "", ""},
-		"verifies no client's tokens": {0, cluster.RoleArchive, "used", "retired", ""},
+		"lacks an unused key":            {0, cluster.RoleRelay, "used unused", "used", ""},
+		"lacks a used key":               {time.Minute, cluster.RoleRelay, "used unused", "unused", "used"},
+		"its tokens have expired":        {2 * time.Hour, cluster.RoleRelay, "used unused", "unused", ""},
+		"the coordinator revoked it":     {0, cluster.RoleRelay, "unused", "unused", ""},
+		"only another role needs it":     {0, cluster.RoleOrigin, "used unused", "unused", ""},
+		"has no accepted key":            {0, cluster.RoleOrigin, "unused", "retired", "unused"},
+		"is reporting only by the peers": {0, cluster.RoleRelay, "used", "", ""},
+		"verifies no client's tokens":    {0, cluster.RoleArchive, "used", "retired", ""},
 	} {
 		missing := usage.listMissingKeys(now.Add(test.elapsed), strings.Fields(test.accepted), test.role, strings.Fields(test.nodeKeys))
 		requireEqual(t, name, strings.Join(missing, " "), test.expected)

@@ -21,7 +21,7 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// journal/rtmp-ingest.md has the measurements behind these values.
+// journal/decisions/rtmp-ingest.md has the measurements behind these values.
 const (
 	// Without --max-streams, a node takes as many streams as both of these allow.
 	streamsPerCore  = 100
@@ -38,7 +38,7 @@ const (
 type Config struct {
 	MaxStreams uint32 `placeholder:"N" help:"Most streams at one time (default: 100 for each core, and at most one for each 32 MiB of memory)."`
 	// RequireTLS is off because many hardware encoders have no RTMPS, and OBS trusts no private authority.
-	// Set it if all encoders can use RTMPS. See journal/rtmp-ingest.md.
+	// Set it if all encoders can use RTMPS. See journal/decisions/rtmp-ingest.md.
 	RequireTLS bool `name:"require-tls" help:"Refuse RTMP without TLS, which sends the token in clear text. It needs --credentials."`
 }
 

@@ -195,10 +195,28 @@ func (o *OutputFile) Close() (err error) {
 	if o.movieWriter != nil {
 		err = o.movieWriter.Close()
 	} else if o.webMWriter != nil {
-		err = errors.Join(o.webMWriter.Flush(), o.webMWriter.UpdateDuration(o.file))
+		err = o.finishWebM()
 	}
 	if o.file == nil || o.file == os.Stdout {
 		return err
 	}
 	return errors.Join(err, o.file.Close())
+}
+
+// finishWebM adds the cues and the duration, unless the file is a pipe.
+func (o *OutputFile) finishWebM() error {
+	if err := o.webMWriter.Flush(); err != nil {
+		return err
+	}
+	if info, err := o.file.Stat(); err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	header, trailer, err := o.webMWriter.EncodeIndex()
+	if err == nil {
+		_, err = o.file.Write(trailer)
+	}
+	if err == nil {
+		_, err = o.file.WriteAt(header, 0)
+	}
+	return err
 }

@@ -166,23 +166,8 @@ func TestOutputSaysWhatItsFormatCannotHold(t *testing.T) {
 	}
 }
 
-// replaceWithVP8 encodes the pictures of clip, which has no B-frames, again.
-func replaceWithVP8(t *testing.T, clip *mediatest.Clip) *mediatest.Clip {
-	content := mediatest.RunFFmpeg(t, nil, "-i "+writeOutputFile(t, placeClip(clip, 0))+" -an -c:v libvpx -g 30 -f ivf -")
-	pictures, _, err := readAllFrames(bytes.NewReader(content))
-	testenv.RequireNoError(t, err)
-	converted := mediatest.Clip{Config: clip.Config, Frames: slices.Clone(clip.Frames), Pictures: mediatest.DecodeFile(t, content)}
-	converted.Config.Codec = "vp8"
-	for index := range converted.Frames {
-		if frame := &converted.Frames[index]; frame.Kind.IsVideo() {
-			frame.Kind, frame.Payload, pictures = pictures[0].Kind, pictures[0].Payload, pictures[1:]
-		}
-	}
-	return &converted
-}
-
 func TestWebMKeepsEveryPictureAndItsSoundAcrossGapsAndEpochs(t *testing.T) {
-	clip := replaceWithVP8(t, mediatest.EncodeClip(t, 2, "-bf 0", mediatest.Opus))
+	clip := mediatest.EncodeVP8Clip(t, 2, mediatest.Opus)
 	silent := placeClip(clip, 3*time.Second)
 	silent.config.Audio = protocol.AudioConfig{}
 	silent.frames = slices.DeleteFunc(silent.frames, func(frame protocol.Frame) bool { return frame.Kind == protocol.Audio })
@@ -200,8 +185,10 @@ func TestWebMKeepsEveryPictureAndItsSoundAcrossGapsAndEpochs(t *testing.T) {
 	if actual := mediatest.DecodeInput(t, "-i "+output.Path+" -an"); !slices.Equal(actual, slices.Repeat(clip.Pictures, 3)) {
 		t.Errorf("the %d pictures differ from the source's", len(actual))
 	}
-	var file struct{ Segment webm.SegmentStream }
-	testenv.RequireNoError(t, ebml.Unmarshal(bytes.NewReader(testenv.Must(os.ReadFile(output.Path))(t)), &file))
+	content := testenv.Must(os.ReadFile(output.Path))(t)
+	mediatest.RequireWebMCues(t, content, 6)
+	var file struct{ Segment webm.Segment }
+	testenv.RequireNoError(t, ebml.Unmarshal(bytes.NewReader(content), &file))
 	if durationMillis := file.Segment.Info.Duration; durationMillis < 47_000 || durationMillis > 47_100 {
 		t.Errorf("the file declares %v ms; expected about 47,007", durationMillis)
 	}

@@ -31,6 +31,7 @@ type Config struct {
 	InternalListen    string `help:"Address for other nodes (default: 127.0.0.1, port 7400 for a coordinator, 7401 origin, 7402 relay, 7403 archive)." placeholder:"HOST:PORT"`
 	InternalAdvertise string `help:"Address at which nodes reach the internal listener (default: the listen address)." placeholder:"HOST[:PORT]"`
 	AdminListen       string `help:"Address for metrics, health checks and pprof (default: 127.0.0.1, port 9400 for a coordinator, 9401 origin, 9402 relay, 9403 archive, 9404 ingest)." placeholder:"HOST:PORT"`
+	HealthListen      string `help:"Address that serves only /healthz and /readyz over plain HTTP, for a load balancer or an orchestrator (default: none)." placeholder:"HOST:PORT"`
 
 	Credentials string `help:"This role's subdirectory from 'tuvalo credentials'. Enables TLS and tokens; required for any address but loopback." placeholder:"DIR"`
 	PublicCert  string `help:"PEM certificate chain for the public listener, from an authority that browsers trust (default: the node certificate)." placeholder:"FILE"`

@@ -71,6 +71,11 @@ func (rt *Runtime) openListeners(config *Config) (err error) {
 		rt.Self.InternalURL, internalAddress = rt.Self.PublicURL, publicAddress
 	}
 
+	if config.HealthListen != "" {
+		if rt.healthListener, err = rt.listen("health", config.HealthListen, 0); err != nil {
+			return err
+		}
+	}
 	if rt.adminListener, err = rt.listen("admin", config.AdminListen, adminBasePort); err != nil {
 		return err
 	}

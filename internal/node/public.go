@@ -74,7 +74,7 @@ func (s *PublicServer) Serve(ctx context.Context, handler http.Handler) error {
 // The connection stays open, so that the retry needs no handshake.
 func (s *PublicServer) Deprioritize(next http.Handler) http.Handler {
 	return httpapi.GuardHandler(next, func(request *http.Request) error {
-		if takeHandshakeTurn(request) || s.requests.WaitForTurn() {
+		if takeHandshakeTurn(request) || s.requests.Acquire() {
 			return nil
 		}
 		s.refusedRequests.Inc()

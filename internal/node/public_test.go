@@ -31,7 +31,7 @@ func TestOnlyDeprioritizedRequestsAreRefused(t *testing.T) {
 		return httpapi.CallJSON(t.Context(), httpapi.NewClient(nil), http.MethodGet, s.runtime.Self.PublicURL+path, nil, nil)
 	}
 	for range cap(turnBegan) {
-		go s.requests.WaitForTurn()
+		go s.requests.Acquire()
 		<-turnBegan
 	}
 	testenv.RequireNoError(t, callPath("/grant"))

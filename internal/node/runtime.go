@@ -48,9 +48,13 @@ type Runtime struct {
 	HostMonitor utilization.HostMonitor
 
 	adminListener *net.TCPListener
-	drainTimeout  time.Duration
-	readiness     atomic.Pointer[func() error]
-	draining      atomic.Bool
+	// healthListener is nil without --health-listen.
+	healthListener             *net.TCPListener
+	drainTimeout               time.Duration
+	readiness, publicReadiness atomic.Pointer[func() error]
+	// loadSampleTime is the clock.Now of the latest heartbeat.
+	loadSampleTime atomic.Int64
+	draining       atomic.Bool
 }
 
 // New validates config and opens the listeners. The caller must call Run or Close.
@@ -95,7 +99,7 @@ func New(role cluster.Role, config Config, logger *slog.Logger) (*Runtime, error
 		rt.Membership = membership.New(membership.Config{
 			Self: rt.Self, Coordinators: rt.Coordinators, TLS: rt.Security.InternalClientTLS(cluster.RoleCoordinator), Logger: rt.Logger,
 			ListTokenKeys: rt.Security.ListTokenKeys, Identities: rt.Identities,
-			GetHostStatus: rt.HostMonitor.GetStatus, IsStarting: func() bool { return rt.readiness.Load() == nil },
+			GetHostStatus: rt.finishLoadSample, IsStarting: func() bool { return rt.readiness.Load() == nil },
 		})
 		rt.Membership.SetReadiness(rt.checkRoleReadiness) // the coordinators check the token keys themselves
 	}
@@ -134,7 +138,7 @@ func createSyncedDirectory(path string) error {
 
 // Close closes the listeners.
 func (rt *Runtime) Close() {
-	for _, listener := range []*net.TCPListener{rt.PublicListener, rt.InternalListener, rt.adminListener} {
+	for _, listener := range []*net.TCPListener{rt.PublicListener, rt.InternalListener, rt.adminListener, rt.healthListener} {
 		listener.Close() // only returns an error if listener is nil
 	}
 }
@@ -178,6 +182,13 @@ func (rt *Runtime) Run(ctx context.Context, runRole func(ctx context.Context) er
 			rt.Logger.Error("admin listener failed", "error", err)
 		}
 	})
+	if rt.healthListener != nil {
+		services.Go(func() {
+			if err := rt.serveHealthHTTP(serviceContext); err != nil {
+				rt.Logger.Error("health listener failed", "error", err)
+			}
+		})
+	}
 	services.Go(func() { rt.HostMonitor.Run(serviceContext, rt.Logger) })
 	var drainRequested <-chan struct{}
 	var replaced <-chan error

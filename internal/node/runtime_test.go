@@ -42,6 +42,7 @@ func TestInvalidConfigNamesTheFlag(t *testing.T) {
 		`--public-listen host "0.0.0.0" is not a loopback`: func(c *Config) { c.PublicListen = "0.0.0.0:0" },
 		`--internal-listen host "" is not a loopback`:      func(c *Config) { c.InternalListen = ":0" },
 		`--admin-listen host "::" is not a loopback`:       func(c *Config) { c.AdminListen = "[::]:0" },
+		`--health-listen host "" is not a loopback`:        func(c *Config) { c.HealthListen = ":0" },
 		`--public-advertise host "a.example" is not a`:     func(c *Config) { c.PublicAdvertise = "a.example" },
 		`--coordinators host "a.example" is not a`:         func(c *Config) { c.Coordinators = []string{"http://a.example:7400"} },
 		`--public-listen "8080" must have the form`:        func(c *Config) { c.PublicListen = "8080" },

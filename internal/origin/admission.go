@@ -15,7 +15,7 @@ import (
 )
 
 // CPU time per second on a saturated origin, at 30 frames per second. Measured CPU use
-// cannot replace them: it is 50% at a tenth of the capacity. See journal/origin-admission.md.
+// cannot replace them: it is 50% at a tenth of the capacity. See journal/decisions/origin-admission.md.
 const (
 	connectionCost  = 150 * time.Microsecond
 	activeMatchCost = 700 * time.Microsecond
@@ -28,7 +28,7 @@ const (
 
 // Limits of admission. internal/coordinator/README.md explains the model.
 const (
-	// New matches may use newMatchCPUShare of the cores, which leaves room for half as many again to fail over.
+	// New matches may use newMatchCPUShare of the cores, which leaves capacity for half as many again to fail over.
 	newMatchCPUShare     = 0.5
 	runningMatchCPUShare = 0.75
 	// availableCPUShare applies to the cores that other processes leave. It reserves nothing
@@ -114,7 +114,7 @@ func (c *capacity) addSample(delay time.Duration, subscriberCount int) {
 	c.backlogDelay.AddSample(delay)
 }
 
-// checkCapacity returns a CodeOverloaded error if the origin has no room for a match.
+// checkCapacity returns a CodeOverloaded error if the origin has no capacity for a match.
 func (c *capacity) checkCapacity(isNewMatch bool) error {
 	index, exhausted := c.FindExhausted(!isNewMatch)
 	if !exhausted {
@@ -125,7 +125,7 @@ func (c *capacity) checkCapacity(isNewMatch bool) error {
 		kind = "new"
 	}
 	c.refusals.WithLabelValues(kind).Inc()
-	return protocol.Errorf(protocol.CodeOverloaded, "this origin has no room for a %s match: match count %d, at its %s limit",
+	return protocol.Errorf(protocol.CodeOverloaded, "this origin has no capacity for a %s match: match count %d, at its %s limit",
 		kind, c.activeCount.Load(), c.meter[index].Name)
 }
 

@@ -81,7 +81,7 @@ func TestSharedCoresLowerTheLimit(t *testing.T) {
 		a := newTestAdmission(1)
 		a.cores.Update(threadTimes{}, threadTimes{ReadAt: time.Second, Running: test.running, Waiting: test.waiting})
 		if count := admitUntilFull(a, true, 2500); count != test.expectedCount || a.checkCapacity(false) != nil {
-			t.Errorf("%s: admitted %d new matches; expected %d, and room for a failover", name, count, test.expectedCount)
+			t.Errorf("%s: admitted %d new matches; expected %d, and capacity for a failover", name, count, test.expectedCount)
 		}
 	}
 }

@@ -145,7 +145,7 @@ func (o *origin) readPublish(peer *encoderPeer) (*protocol.Publish, error) {
 
 // connectionLimiter enforces the rate limits of one connection.
 type connectionLimiter struct {
-	// A frame that the origin had no room to save comes twice, so backfill has its own limits.
+	// A frame that the origin had no capacity to save comes twice, so backfill has its own limits.
 	live, backfill *encoderLimiter
 	mayLackFrame   func(sequence uint32) bool
 }

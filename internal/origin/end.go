@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"errors"
+	"maps"
 	"sync"
 	"time"
 
@@ -19,8 +20,10 @@ const (
 	// endAttemptTimeout bounds one attempt to record a match's end at the coordinators.
 	endAttemptTimeout        = 2 * time.Second
 	coordinatorRetryInterval = 2 * time.Second
-	// endDeliveryTimeout exceeds the time that an encoder takes to leave an origin that no root hears.
+	// endDeliveryTimeout exceeds the time that an encoder takes to leave an origin that no root is in contact with.
 	endDeliveryTimeout = time.Second
+	// recordedEndLifetime exceeds the time for which the snapshots of working coordinators can lack a recorded End.
+	recordedEndLifetime = time.Minute
 )
 
 // errAdopted makes the encoder repeat its End on a new connection, which learns the archive nodes and asks for the backfill.
@@ -138,45 +141,72 @@ func waitForSubscribersToLeave(ctx context.Context, stream interface{ Subscriber
 }
 
 // endReporter keeps each accepted End until a coordinator has answered it. No match
-// starts without coordinators, which bounds its size. It is safe for concurrent use.
+// starts without coordinators, which bounds its size. They may fail before relays learn of a recorded End, so it keeps
+// that for subscribers until they record another one recordedEndLifetime later. It is safe for concurrent use.
 type endReporter struct {
 	ctx                          context.Context // ends the retries
 	endMatch, endUnrecordedMatch endFunc
 
 	mutex sync.Mutex
-	ends  map[cluster.MatchKey]unansweredEnd // guarded by mutex
+	ends  map[cluster.MatchKey]acceptedEnd // guarded by mutex
 }
 
 type endFunc func(ctx context.Context, match cluster.MatchKey, last protocol.FrameID) error
 
-type unansweredEnd struct {
+type acceptedEnd struct {
 	last protocol.FrameID
 	// announced is the End that subscribers got, or nil while it can still be refused.
 	announced *protocol.End
+	// recordedAt is zero until a coordinator has recorded the End.
+	recordedAt time.Time
+}
+
+func (e acceptedEnd) isRecorded() bool { return !e.recordedAt.IsZero() }
+
+// getUnansweredFrame returns zero once a coordinator has recorded the End.
+func (e acceptedEnd) getUnansweredFrame() protocol.FrameID {
+	if e.isRecorded() {
+		return protocol.FrameID{}
+	}
+	return e.last
 }
 
 func (r *endReporter) addEnd(match cluster.MatchKey, last protocol.FrameID) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.ends == nil {
-		r.ends = map[cluster.MatchKey]unansweredEnd{}
+		r.ends = map[cluster.MatchKey]acceptedEnd{}
 	}
-	if r.ends[match].last != last {
-		r.ends[match] = unansweredEnd{last: last}
+	if end := r.ends[match]; end.last != last || end.isRecorded() {
+		r.ends[match] = acceptedEnd{last: last}
 	}
 }
 
-// markAnnounced does nothing if a coordinator has answered the End that names last.
+// markAnnounced does nothing if a coordinator has refused the End that names last.
 func (r *endReporter) markAnnounced(match cluster.MatchKey, last protocol.FrameID, end protocol.End) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.ends[match].last == last {
-		r.ends[match] = unansweredEnd{last, &end}
+	if accepted := r.ends[match]; accepted.last == last {
+		accepted.announced = &end
+		r.ends[match] = accepted
 	}
 }
 
-// getEnd returns zero if match has no unanswered End.
-func (r *endReporter) getEnd(match cluster.MatchKey) unansweredEnd {
+func (r *endReporter) markRecorded(match cluster.MatchKey, last protocol.FrameID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := time.Now()
+	maps.DeleteFunc(r.ends, func(_ cluster.MatchKey, end acceptedEnd) bool {
+		return end.isRecorded() && now.Sub(end.recordedAt) > recordedEndLifetime
+	})
+	if accepted := r.ends[match]; accepted.last == last {
+		accepted.recordedAt = now
+		r.ends[match] = accepted
+	}
+}
+
+// getEnd returns zero if the reporter has no End of match.
+func (r *endReporter) getEnd(match cluster.MatchKey) acceptedEnd {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.ends[match]
@@ -208,7 +238,9 @@ func (r *endReporter) sendEnd(endMatch endFunc, match cluster.MatchKey, last pro
 	ctx, cancel := context.WithTimeout(r.ctx, endAttemptTimeout)
 	defer cancel()
 	err := endMatch(ctx, match, last)
-	if !isRetryable(err) {
+	if err == nil {
+		r.markRecorded(match, last)
+	} else if !isRetryable(err) {
 		r.removeEnd(match, last)
 	}
 	if err != nil && protocol.AsError(err).Code == protocol.CodeStaleRevision {

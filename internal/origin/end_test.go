@@ -120,8 +120,19 @@ func TestEndIsKeptUntilACoordinatorAnswers(t *testing.T) {
 		if time.Sleep(time.Hour); reporter.getEnd("final").last.Epoch != 3 || len(finalResult) > 0 {
 			t.Error("the End was discarded during the outage")
 		}
-		if testenv.RequireNoError(t, <-finalResult); reporter.getEnd("final").last.Epoch != 0 {
-			t.Error("the End was kept after it was recorded")
+		if testenv.RequireNoError(t, <-finalResult); reporter.getEnd("final").getUnansweredFrame().Epoch != 0 {
+			t.Error("probes read the End after it was recorded")
+		}
+		for _, later := range []struct {
+			delay         time.Duration
+			expectedEpoch uint32
+		}{{recordedEndLifetime, 3}, {time.Second, 0}} {
+			time.Sleep(later.delay)
+			reporter.addEnd("other", protocol.FrameID{Epoch: 1})
+			testenv.Must(reporter.reportEnd("other", protocol.FrameID{Epoch: 1}, true))(t)
+			if epoch := reporter.getEnd("final").last.Epoch; epoch != later.expectedEpoch {
+				t.Errorf("the reporter has epoch %d after a further %v; expected %d", epoch, later.delay, later.expectedEpoch)
+			}
 		}
 	})
 }

@@ -15,7 +15,7 @@ const maxFenceCount = 100_000
 
 // fenceTable keeps the highest epoch of each match whose encoder was replaced, also after
 // the match is closed: during an archive outage, nothing else stops the old encoder's End.
-// It is safe for concurrent use. See journal/match-end.md.
+// It is safe for concurrent use. See journal/decisions/match-end.md.
 type fenceTable struct {
 	mutex      sync.Mutex
 	epochs     map[cluster.MatchKey]uint32

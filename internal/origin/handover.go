@@ -9,9 +9,9 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// journal/stalling-hosts.md has the measurements behind these values.
+// journal/decisions/stalling-hosts.md has the measurements behind these values.
 const (
-	// A stalling origin asks each encoder for requestDuration in every requestCycle. A standby that regains room
+	// A stalling origin asks each encoder for requestDuration in every requestCycle. A standby that regains capacity
 	// therefore gets the matches one by one, and can stop them before it is overloaded.
 	requestCycle, requestDuration = 4 * time.Second, 500 * time.Millisecond
 	// maxSharedLag on all links to the archive means that the origin's own network or CPU has a queue.
@@ -29,7 +29,7 @@ type handover struct {
 
 // update takes the origin's utilization, and the least lag of its links to the archive.
 func (h *handover) update(now time.Duration, host utilization.HostStatus, load float64, sharedLag time.Duration) {
-	// The room beyond a utilization of 1 stays reserved for the matches of an origin that fails.
+	// The capacity beyond a utilization of 1 stays reserved for the matches of an origin that fails.
 	if load >= 1 || sharedLag >= maxSharedLag {
 		h.busyUntil = now + busyPeriod
 	}

@@ -3,7 +3,7 @@ package origin
 // resource is something that limits an origin's work.
 type resource struct {
 	Name string
-	// GetUtilization returns 1 or more if the resource has no room for new work.
+	// GetUtilization returns 1 or more if the resource has no capacity for new work.
 	GetUtilization func() float64
 	// FailoverLimit is the utilization, at least 1, up to which the node takes over work
 	// from other nodes. Refusing such work loses frames.
@@ -21,7 +21,7 @@ func (m meter) GetUtilization() (highest float64) {
 	return highest
 }
 
-// FindExhausted returns the index of a resource that has no room for more work.
+// FindExhausted returns the index of a resource that has no capacity for more work.
 func (m meter) FindExhausted(isFailover bool) (index int, exhausted bool) {
 	for index := range m {
 		utilization := m[index].GetUtilization()

@@ -45,7 +45,7 @@ const (
 type Config struct {
 	Fanout fanout.Config `embed:""`
 	// MaxMatches is off because CPU limits matches without it. Set it where the network or
-	// the memory for unsaved frames is scarcer. See journal/origin-admission.md.
+	// the memory for unsaved frames is scarcer. See journal/decisions/origin-admission.md.
 	MaxMatches     int    `help:"Matches received at which new ones are refused. With 0, only CPU limits them."`
 	DelayMemoryMiB uint32 `name:"delay-memory-mib" help:"Memory in MiB for the frames of delayed matches (default: 15% of the node's memory)." placeholder:"N"`
 }
@@ -179,9 +179,11 @@ func (o *origin) admitSubscriber(subscribe *protocol.Subscribe, accept *protocol
 		state.ObserveEpoch(assignment.Epoch)
 		accept.Encoder = new(state.GetEncoderStatus(now))
 		end := o.ends.getEnd(assignment.Key())
-		accept.Encoder.EndedEpoch, accept.Encoder.EndedSequence, accept.Encoder.Instance = end.last.Epoch, end.last.Sequence, o.Membership.Instance()
+		last := end.getUnansweredFrame()
+		accept.Encoder.EndedEpoch, accept.Encoder.EndedSequence, accept.Encoder.Instance = last.Epoch, last.Sequence, o.Membership.Instance()
 		// The stream may be newer than the End, of which no coordinator can tell a relay.
-		if end.announced != nil && accept.Encoder.Epoch <= end.last.Epoch {
+		// After a rollback of etcd, the stream of a schedule can have the encoder of a second broadcast.
+		if end.announced != nil && accept.Encoder.Epoch <= end.last.Epoch && (!end.isRecorded() || !state.HasEncoder()) {
 			m.streams.announceEnd(*end.announced)
 		}
 	})

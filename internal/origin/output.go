@@ -9,7 +9,7 @@ import (
 
 const (
 	// maxUnmergedEncoderCount is the number of active encoders above which an origin merges
-	// Saved messages. Below it they cost under half a core. See journal/wide-tree.md.
+	// Saved messages. Below it they cost under half a core. See journal/decisions/wide-tree.md.
 	maxUnmergedEncoderCount = 500
 	// mergeInterval makes every second frame at 30 fps trigger a Saved. It is below
 	// protocol.HeartbeatInterval, so no heartbeat is needed in between.

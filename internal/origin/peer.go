@@ -208,7 +208,7 @@ func (p *encoderPeer) SaveFrame(frame *protocol.Frame) {
 	}
 }
 
-func (p *encoderPeer) FindMissing() (missing record.Range, hasRoom bool) {
+func (p *encoderPeer) FindMissing() (missing record.Range, hasCapacity bool) {
 	if p.writer == nil {
 		return record.Range{}, false
 	}

@@ -27,7 +27,7 @@ func (r *relay) startHTTP(ctx context.Context, cacheMiB uint32) (stop func()) {
 		Capacity: listener, CacheBytes: cmp.Or(int64(cacheMiB)<<20, node.GetMemoryBudget(replayMemoryShare)),
 		LookupMatch: r.Membership.LookupStartedMatch,
 	})
-	api, mux := gateway.New(r.Runtime, listener.WaitForTurn, r.Engine.HasJoinBacklog), http.NewServeMux()
+	api, mux := gateway.New(r.Runtime, listener.Acquire, r.Engine.HasJoinBacklog), http.NewServeMux()
 	replays := &replayTracker{security: r.Security, abortRequest: listener.AbortRequest}
 	mux.Handle(protocol.RecordingPath, replays.trackRequests(service))
 	mux.Handle("/", api)

@@ -36,7 +36,7 @@ type Config struct {
 	Fanout         fanout.Config `embed:""`
 	ReplayCacheMiB uint32        `name:"replay-cache-mib" help:"Memory in MiB for segments of recordings (default: a quarter of the node's memory)." placeholder:"N"`
 	// The acknowledgement filter saves about a sixth of the CPU. It is off by default, because it needs privileges and
-	// attaching it can briefly reset a device. Set this on every dedicated relay. See journal/acknowledgement-filter.md.
+	// attaching it can briefly reset a device. Set this on every dedicated relay. See journal/decisions/acknowledgement-filter.md.
 	PublicDevice string `name:"public-device" help:"Network device on which viewers' packets arrive. The relay drops their superseded TCP acknowledgements there, to save CPU. It needs Linux, CAP_BPF and CAP_NET_ADMIN." placeholder:"NAME"`
 }
 
@@ -80,7 +80,10 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err err
 	if err != nil {
 		return err
 	}
-	r.Supervise(ctx, overload.DownlinkInterval, func() { r.maintainMatches(ctx) }, func() bool {
+	r.Supervise(ctx, overload.DownlinkInterval, func() {
+		r.maintainMatches(ctx)
+		r.Engine.Rebalance(r.gateway.GetPeerUtilization)
+	}, func() bool {
 		status := r.Engine.Controller.GetStatus()
 		return status.ViewerCount+status.RelayCount == 0
 	})
@@ -164,7 +167,7 @@ func (r *relay) maintainMatches(ctx context.Context) {
 		return cmp.Or(cmp.Compare(a.observed.ViewerCount, b.observed.ViewerCount), cmp.Compare(a.id, b.id))
 	})
 	baseOnlyCount, wasCongested := r.Engine.Controller.UpdateDownlink(clock.Now(), sources), r.isCongested
-	r.isCongested = !r.Engine.HasRoomForMatch()
+	r.isCongested = !r.Engine.HasCapacityForMatch()
 	if r.isCongested && !wasCongested {
 		r.congestions.Inc()
 		r.Logger.Warn("the link from other nodes holds many matches back; limiting new matches", "match_count", len(matches))

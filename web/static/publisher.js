@@ -163,9 +163,10 @@ export class CanvasPublisher extends BaseTarget {
     return new CoordinatorClient(this.#options.coordinators ?? DEFAULT_COORDINATORS);
   }
 
-  /** @param {Grant} grant */
-  async #refreshOrigins(grant) {
-    const path = `${getMatchPath(this.#options.match)}/origins?grant_id=${grant.id ?? ''}`;
+  /** @param {Grant} grant @param {string[]} unreachable */
+  async #refreshOrigins(grant, unreachable) {
+    const query = new URLSearchParams([['grant_id', grant.id ?? ''], ...unreachable.map((node) => ['unreachable', node])]);
+    const path = `${getMatchPath(this.#options.match)}/origins?${query}`;
     const list = await this.#createCoordinatorClient().fetchJSON('GET', path, this.#tokens.token);
     this.#driver.run((now) => this.#publication?.setOrigins(now, list));
   }
@@ -190,7 +191,7 @@ export class CanvasPublisher extends BaseTarget {
     const publication = new Publication(grant, streamConfig, this.#driver, {
       getToken: () => this.#tokens.token,
       requestToken: () => this.#tokens.refresh().catch(() => {}),
-      requestOrigins: () => this.#refreshOrigins(grant).catch(() => {}), // the publication asks again
+      requestOrigins: (unreachable) => this.#refreshOrigins(grant, unreachable).catch(() => {}), // the publication asks again
       handleEvent: (type, detail) => this.#handleEvent(type, detail),
       handleFinish: (error) => this.#stop(error),
     });

@@ -33,7 +33,7 @@ const handler = {
   },
   handleControl: ({ type, epoch }) => type === 'StreamConfig' && recordEffect('config', epoch),
   handleEvent: (type, detail) => recordEffect(type, ...(type === 'connectionerror' ? [detail.reason !== ''] : Object.values(detail))),
-  requestOrigins: () => recordEffect('request origins'),
+  requestOrigins: (unreachable) => recordEffect('request origins', ...unreachable),
   requestTicket: () => recordEffect('request ticket'),
   requestToken: () => recordEffect('request token'),
   handleFinish: (error) => recordEffect('finish', error?.code ?? 'ok'),

@@ -164,3 +164,19 @@ test('a waiting viewer of a delayed match is not told that it has yet to start',
   sockets[0].onmessage({ data: encodeMessage({ type: 'Accept' }).buffer });
   assert.match(describeSource(source).text, /with a delay/);
 });
+
+test('a viewer renews its ticket at its relay while the coordinators are unreachable', async (t) => {
+  const relays = ['first', 'second'].map((node) => ({ node, url: `ws://${node}/v1/subscribe` }));
+  const { advanceTime, sockets, source } = await connectViewer(t, {}, { ticket: { relays: relays.slice(0, 1) } });
+  t.mock.method(globalThis, 'fetch', async (url) => {
+    if (!url.startsWith('http://first/v1/matches/final/watch?')) throw new TypeError('unreachable');
+    return Response.json({ match: 'final', relays });
+  });
+  const receiveMessage = (message) => sockets[0].onmessage({ data: encodeMessage(message).buffer });
+  receiveMessage({ type: 'Accept' });
+  receiveMessage({ type: 'PeerAvailable' });
+  for (let index = 0; index < 150 && source.getStatus().relayURLs.length === 1; index++, await advanceTime(100)) {
+    receiveMessage({ type: 'Heartbeat', state: 0, epoch: 1, sequence: 0 });
+  }
+  assert.deepEqual(source.getStatus().relayURLs, relays.map(({ url }) => url));
+});

@@ -128,7 +128,7 @@ type Replica struct {
 	// Resumed is that of the latest ledger in which this process has voted on a fresh frame, if the match had earlier ones.
 	Resumed Resumption `json:"resumed,omitzero"`
 	// HasLateCopies says that this process has added a frame since a closing ledger fenced the earlier ones.
-	// It is false once the process has heard that those are decided.
+	// It is false once the process has learned that those are decided.
 	HasLateCopies bool `json:"late_copies,omitempty"`
 	// IsUnsynced says that the disk could not store a record on RecordsPath. The process then only fences, in memory.
 	IsUnsynced bool `json:"unsynced,omitempty"`

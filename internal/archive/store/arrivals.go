@@ -19,7 +19,7 @@ type arrival struct {
 }
 
 // arrivalLog times the recent frames of delayed matches on the monotonic clock, so that no wall clock can release
-// one early. A frame without an arrival counts from openedAt. See journal/spectator-delay.md.
+// one early. A frame without an arrival counts from openedAt. See journal/decisions/spectator-delay.md.
 type arrivalLog struct {
 	openedAt time.Duration
 	// matches holds increasing arrivals. The first of a match only bounds the frames before the second.

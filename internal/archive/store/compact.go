@@ -136,7 +136,7 @@ func (s *Store) listCompactable() (segments []indexedSegment, err error) {
 
 func (s *Store) compactDeletedFrames(ctx context.Context) error {
 	segments, err := s.listCompactable()
-	// On a full disk, the segments with the least to copy make room for the others.
+	// On a full disk, the segments with the least to copy make space for the others.
 	slices.SortStableFunc(segments, func(first, second indexedSegment) int {
 		return cmp.Compare(first.Size-first.DeletedBytes, second.Size-second.DeletedBytes)
 	})

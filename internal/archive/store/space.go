@@ -98,7 +98,7 @@ func (s *Store) checkIndexSpace() error {
 	return nil
 }
 
-// getBallastSize includes the room for the compaction of one segment.
+// getBallastSize includes the space for the compaction of one segment.
 func (s *Store) getBallastSize() int64 {
 	return minBallastBytes + min(s.GetUsage().Stored, s.options.SegmentBytes)
 }

@@ -21,10 +21,10 @@ const (
 	// conclude that it was itself paused or partitioned.
 	isolationGap = 2 * HeartbeatInterval
 	// A registry counts as overloaded while its own heartbeat is delayed, or those of overloadedNodeShare
-	// of the nodes that it hears and of at least minOverloadedNodeCount. One slow node proves nothing.
+	// of the nodes that report to it and of at least minOverloadedNodeCount. One slow node proves nothing.
 	overloadedNodeShare    = 0.25
 	minOverloadedNodeCount = 2
-	// It remains so while the silent nodes number recoveringNodeShare of those that it hears.
+	// It remains so while the silent nodes number recoveringNodeShare of those that report to it.
 	recoveringNodeShare = 0.1
 	// overloadedLivenessTimeout then replaces LivenessTimeout, so that a dead node still expires.
 	overloadedLivenessTimeout = time.Minute
@@ -60,7 +60,7 @@ type registration struct {
 }
 
 // Registry is one coordinator's record of heartbeats. It does no I/O, and is
-// safe for concurrent use. Nodes expire only while it hears other nodes in time, so
+// safe for concurrent use. Nodes expire only while it is in contact with other nodes in time, so
 // its own pause, partition or lack of CPU makes no node dead.
 type Registry struct {
 	selfID          string
@@ -72,7 +72,7 @@ type Registry struct {
 	nodes           map[string]*registration
 	version         Version
 	listeningSince  time.Duration // start of the current period without an isolationGap
-	lastHeardAt     time.Duration
+	lastReceivedAt  time.Duration
 	nextExpiryAt    time.Duration
 	nextDeletionAt  time.Duration
 	overloadedUntil time.Duration
@@ -85,7 +85,7 @@ type Registry struct {
 func NewRegistry(now time.Duration, selfID string, generation uint64, relayFanout int) *Registry {
 	return &Registry{
 		selfID: selfID, relayFanout: relayFanout, nodes: map[string]*registration{},
-		version: Version{Generation: generation}, listeningSince: now, lastHeardAt: now, createdAt: now, firstGeneration: generation,
+		version: Version{Generation: generation}, listeningSince: now, lastReceivedAt: now, createdAt: now, firstGeneration: generation,
 	}
 }
 
@@ -168,10 +168,10 @@ func (r *Registry) listChanges(known Version) []cluster.Node {
 }
 
 func (r *Registry) expireNodes(now time.Duration) {
-	if now-r.lastHeardAt > isolationGap {
+	if now-r.lastReceivedAt > isolationGap {
 		r.listeningSince = now
 	}
-	r.lastHeardAt = now
+	r.lastReceivedAt = now
 	if now < r.nextExpiryAt {
 		return
 	}
@@ -202,7 +202,7 @@ func (r *Registry) expireNodes(now time.Duration) {
 
 // isOverloaded reports whether silence is more likely this coordinator's fault than the nodes'.
 func (r *Registry) isOverloaded(now time.Duration) bool {
-	var heardCount, delayedCount, silentCount float64
+	var reportingCount, delayedCount, silentCount float64
 	for id, entry := range r.nodes {
 		switch isSilent := now-entry.ReceivedAt >= isolationGap; {
 		case !entry.Live:
@@ -211,14 +211,14 @@ func (r *Registry) isOverloaded(now time.Duration) bool {
 		case isSilent:
 			silentCount++
 		default:
-			if heardCount++; entry.wasDelayed {
+			if reportingCount++; entry.wasDelayed {
 				delayedCount++
 			}
 		}
 	}
 	// A node whose heartbeat timed out needs a TLS handshake, so it recovers long after those that kept their connection.
-	isRecovering := now < r.overloadedUntil && silentCount >= max(minOverloadedNodeCount, recoveringNodeShare*heardCount)
-	return isRecovering || delayedCount >= max(minOverloadedNodeCount, overloadedNodeShare*heardCount)
+	isRecovering := now < r.overloadedUntil && silentCount >= max(minOverloadedNodeCount, recoveringNodeShare*reportingCount)
+	return isRecovering || delayedCount >= max(minOverloadedNodeCount, overloadedNodeShare*reportingCount)
 }
 
 func (r *Registry) deleteNode(id string) {

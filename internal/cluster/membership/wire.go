@@ -2,7 +2,7 @@
 //
 // Each node's Agent sends heartbeats to every coordinator's Registry, outside
 // consensus. The replies carry the changes to that registry, and the agent
-// merges them: a node is live if any coordinator that answers hears it.
+// merges them: a node is live if any coordinator that answers is in contact with it.
 package membership
 
 import (

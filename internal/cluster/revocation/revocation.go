@@ -1,5 +1,5 @@
 // Package revocation holds the list of revoked token subjects, and the updates in which coordinators
-// send it to relays. It does no I/O. See journal/revocation.md.
+// send it to relays. It does no I/O. See journal/decisions/revocation.md.
 package revocation
 
 import (

@@ -11,10 +11,10 @@ import (
 const (
 	// backupWindow is the number of ranks from which a ticket's other candidates come.
 	backupWindow = 4 * CandidateCount
-	// maxFailoverUtilization leaves room for reports that lag.
+	// maxFailoverUtilization leaves time for reports that lag.
 	maxFailoverUtilization = 0.9
-	// standbyRoomRatio allows for the standbys of other matches and of other placers, which use the same room.
-	standbyRoomRatio = 3
+	// standbyCapacityRatio allows for the standbys of other matches and of other placers, which use the same capacity.
+	standbyCapacityRatio = 3
 	// viewersPerBackupRank viewers of a match add one rank from which its later candidates may come.
 	viewersPerBackupRank = 7
 )
@@ -24,8 +24,8 @@ type backup struct {
 	index int
 	// isNear is true for a relay on the same machine.
 	isSuspect, isNear bool
-	// room is how many more of those viewers fit until it is too far above the survivors' mean. It may be negative.
-	room float64
+	// capacity is how many more of those viewers fit until it is too far above the survivors' mean. It may be negative.
+	capacity float64
 }
 
 // chooseBackups returns the indexes of a ticket's other candidates. The viewer opens its standby to the first of them.
@@ -37,7 +37,7 @@ func (p *sitePlacer) chooseBackups(match string, viewerCount, first int) []int {
 	}
 	slices.SortStableFunc(backups, compareRisk)
 	movingCount := min(viewerCount, matchViewersPerCore*int(p.relays[first].coreCount))
-	standby := p.chooseStandby(backups, standbyRoomRatio*float64(movingCount)*p.getUnweightedShare())
+	standby := p.chooseStandby(backups, standbyCapacityRatio*float64(movingCount)*p.getUnweightedShare())
 	// The others stay in rank order, so that a redirected viewer finds the relays that have its match. Among many
 	// placers they are a random subset of more ranks, or a match's viewers would all meet after a second failure.
 	backups = slices.DeleteFunc(backups, func(other backup) bool { return other.index == standby })
@@ -75,25 +75,25 @@ func (p *sitePlacer) listBackups(match string, first, startRank int) []backup {
 		}
 		// New viewers will raise a relay that is below the mean.
 		utilization := max(relay.utilization+p.pendingViewers[index]*relay.viewerCost, mean)
-		// A draw in proportion to the room fills it only partly, so it gets more of the slack.
+		// A draw in proportion to the capacity fills it only partly, so it gets more of the slack.
 		limit := min(survivorMean+p.getSlack(relay)*(1+p.getUnweightedShare())/2, maxFailoverUtilization)
-		room := (limit-utilization)/relay.viewerCost - sampleScale*standbyCounts[index]
-		backups = append(backups, backup{index, relay.suspect, relay.host == firstRelay.host, room})
+		capacity := (limit-utilization)/relay.viewerCost - sampleScale*standbyCounts[index]
+		backups = append(backups, backup{index, relay.suspect, relay.host == firstRelay.host, capacity})
 	}
 	return backups
 }
 
-// chooseStandby draws, in proportion to their room, from the first of the safest backups that together have
-// more than neededRoom. So survivors fill evenly, and a small match moves as a whole.
-func (p *sitePlacer) chooseStandby(backups []backup, neededRoom float64) int {
-	count, totalRoom := 0, 0.0
-	for count < len(backups) && compareRisk(backups[count], backups[0]) == 0 && totalRoom <= neededRoom {
-		count, totalRoom = count+1, totalRoom+max(backups[count].room, 0)
+// chooseStandby draws, in proportion to their capacity, from the first of the safest backups that together have
+// more than neededCapacity. So survivors fill evenly, and a small match moves as a whole.
+func (p *sitePlacer) chooseStandby(backups []backup, neededCapacity float64) int {
+	count, totalCapacity := 0, 0.0
+	for count < len(backups) && compareRisk(backups[count], backups[0]) == 0 && totalCapacity <= neededCapacity {
+		count, totalCapacity = count+1, totalCapacity+max(backups[count].capacity, 0)
 	}
-	if totalRoom == 0 {
-		return slices.MaxFunc(backups[:count], func(a, b backup) int { return cmp.Compare(a.room, b.room) }).index
+	if totalCapacity == 0 {
+		return slices.MaxFunc(backups[:count], func(a, b backup) int { return cmp.Compare(a.capacity, b.capacity) }).index
 	}
-	return backups[drawIndex(p.random, count, func(index int) float64 { return max(backups[index].room, 0) })].index
+	return backups[drawIndex(p.random, count, func(index int) float64 { return max(backups[index].capacity, 0) })].index
 }
 
 func compareRisk(a, b backup) int {

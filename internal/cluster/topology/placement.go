@@ -8,14 +8,14 @@ import (
 	"time"
 )
 
-// journal/placement.md has the measurements behind these values.
+// journal/decisions/placement.md has the measurements behind these values.
 const (
 	// CandidateCount is the number of relays in a ticket.
 	CandidateCount = 5
 	// matchViewersPerCore is how many viewers of one match a relay takes before
 	// the match widens. They all need each keyframe at the same instant.
 	matchViewersPerCore = 80
-	// A relay has room up to maxLoadRatio times the mean utilization, plus a slack.
+	// A relay has capacity up to maxLoadRatio times the mean utilization, plus a slack.
 	maxLoadRatio = 1.03
 	// The slack keeps a match on few relays. That saves more in a cluster with more relays,
 	// so it is slackViewersPerRelay for each of them, up to a utilization of maxSlack.
@@ -47,7 +47,7 @@ type sitePlacer struct {
 	// The pending values estimate what the reports lack, from this placer's tickets.
 	pendingViewers                       []float64 // by relay index
 	pendingCoreCount, pendingViewerCount float64
-	// A claim is the room, by match and rank, that all placers have presumably given away.
+	// A claim is the capacity, by match and rank, that all placers have presumably given away.
 	// Claims move to oldClaims, and then expire, every maxReportDelay.
 	claims, oldClaims map[string][]float64
 	claimsMovedAt     time.Duration
@@ -55,7 +55,7 @@ type sitePlacer struct {
 	// Reports would show a standby only seconds later, and such feedback would oscillate.
 	standbyCounts map[int]map[int]float64
 
-	rooms []float64 // the buffer of listRooms
+	spareCapacities []float64 // the buffer of listSpareCapacities
 }
 
 // updateRelays replaces the reports. placerCount placers, this one included, share the site's ticket requests.
@@ -77,15 +77,15 @@ func (p *sitePlacer) updateRelays(now time.Duration, relays *siteRelays, placerC
 	p.removeDepartedStandbys()
 }
 
-// isFull reports whether there are tickets for twice the room that the relays reported. Some
+// isFull reports whether there are tickets for twice the capacity that the relays reported. Some
 // tickets only renew a viewer's candidates, and the cost of a viewer is an estimate.
 func (p *sitePlacer) isFull() bool { return p.pendingViewerCount >= 2*p.spareViewerCount }
 
 // placeViewer returns the IDs of up to CandidateCount relays for one new viewer of match, which has viewerCount
 // viewers, and whether the second could take the viewer if the first failed. Some relay must be usable.
-func (p *sitePlacer) placeViewer(match string, viewerCount int, preferredID string) (ids []string, hasStandbyRoom bool) {
+func (p *sitePlacer) placeViewer(match string, viewerCount int, preferredID string) (ids []string, hasStandbyCapacity bool) {
 	unreportedCount := p.countClaimedViewers(match)
-	first, relayWeight := p.findRelayWithRoom(match, preferredID), 1.0
+	first, relayWeight := p.findRelayWithCapacity(match, preferredID), 1.0
 	isKept := first >= 0
 	if !isKept {
 		first, relayWeight = p.chooseRankedRelay(match, viewerCount), p.getTicketWeight()
@@ -125,17 +125,17 @@ func (p *sitePlacer) addKeptViewers(ownIndex int) {
 	}
 }
 
-// findRelayWithRoom returns the index of the relay with id, or -1 if it is not in the site or has no room for match.
-func (p *sitePlacer) findRelayWithRoom(match, id string) int {
+// findRelayWithCapacity returns the index of the relay with id, or -1 if it is not in the site or has no capacity for match.
+func (p *sitePlacer) findRelayWithCapacity(match, id string) int {
 	index, isFound := slices.BinarySearchFunc(p.relays, id, func(relay relayState, id string) int { return cmp.Compare(relay.id, id) })
 	if !isFound {
 		return -1
 	}
-	claims, oldClaims, room := p.claims[match], p.oldClaims[match], p.getRoom(index, 0)
+	claims, oldClaims, capacity := p.claims[match], p.oldClaims[match], p.getSpareCapacity(index, 0)
 	if rank := slices.Index(p.listRanking(match, max(len(claims), len(oldClaims))), index); rank >= 0 {
-		room -= (getClaim(claims, rank) + getClaim(oldClaims, rank)) * p.getUnweightedShare()
+		capacity -= (getClaim(claims, rank) + getClaim(oldClaims, rank)) * p.getUnweightedShare()
 	}
-	if room < 1 {
+	if capacity < 1 {
 		return -1
 	}
 	return index
@@ -147,24 +147,24 @@ func (p *sitePlacer) getTicketWeight() float64 { return min(p.placerCount, maxTi
 // Only that share needs to be spread at random.
 func (p *sitePlacer) getUnweightedShare() float64 { return 1 - p.getTicketWeight()/p.placerCount }
 
-// chooseRankedRelay draws one of the first ranks of match, in proportion to its room. Rendezvous order makes
-// placers agree, and a relay's parents already serve the match. It returns -1 if all ranks have too little room.
+// chooseRankedRelay draws one of the first ranks of match, in proportion to its capacity. Rendezvous order makes
+// placers agree, and a relay's parents already serve the match. It returns -1 if all ranks have too little capacity.
 func (p *sitePlacer) chooseRankedRelay(match string, viewerCount int) int {
-	// The ranks must have room for a ticket of every other placer, and for as many viewers again as the match has.
+	// The ranks must have capacity for a ticket of every other placer, and for as many viewers again as the match has.
 	crowdCount := max(p.placerCount-p.getTicketWeight(), 1)
-	neededRoom := max(crowdCount, float64(viewerCount)*p.getUnweightedShare())
-	rooms, totalRoom := p.listRooms(match, viewerCount, neededRoom)
-	if totalRoom < crowdCount {
+	neededCapacity := max(crowdCount, float64(viewerCount)*p.getUnweightedShare())
+	spareCapacities, totalCapacity := p.listSpareCapacities(match, viewerCount, neededCapacity)
+	if totalCapacity < crowdCount {
 		return -1
 	}
 	claims := p.claims[match]
-	claims = append(claims, make([]float64, max(len(rooms)-len(claims), 0))...)
-	for rank, room := range rooms {
-		claims[rank] += p.placerCount * room / totalRoom
+	claims = append(claims, make([]float64, max(len(spareCapacities)-len(claims), 0))...)
+	for rank, capacity := range spareCapacities {
+		claims[rank] += p.placerCount * capacity / totalCapacity
 	}
 	p.claims[match] = claims
-	rank := drawIndex(p.random, len(rooms), func(rank int) float64 { return rooms[rank] })
-	return p.listRanking(match, len(rooms))[rank]
+	rank := drawIndex(p.random, len(spareCapacities), func(rank int) float64 { return spareCapacities[rank] })
+	return p.listRanking(match, len(spareCapacities))[rank]
 }
 
 // estimateWidth returns the number of relays that a match of viewerCount viewers needs.
@@ -173,27 +173,27 @@ func (p *sitePlacer) estimateWidth(viewerCount int) int {
 	return min(int(float64(viewerCount)/viewersPerRelay)+1, len(p.relays))
 }
 
-// listRooms returns the unclaimed room, in viewers, of the ranks that the viewerCount viewers of match need.
-// It adds further ranks until the total is neededRoom.
-func (p *sitePlacer) listRooms(match string, viewerCount int, neededRoom float64) (rooms []float64, totalRoom float64) {
+// listSpareCapacities returns the unclaimed capacity, in viewers, of the ranks that the viewerCount viewers of match need.
+// It adds further ranks until the total is neededCapacity.
+func (p *sitePlacer) listSpareCapacities(match string, viewerCount int, neededCapacity float64) (spareCapacities []float64, totalCapacity float64) {
 	var ranking []int
 	width, extraSlack := p.estimateWidth(viewerCount), float64(max(smallMatchViewers-viewerCount, 0))
 	claims, oldClaims := p.claims[match], p.oldClaims[match]
-	p.rooms = p.rooms[:0]
+	p.spareCapacities = p.spareCapacities[:0]
 	for rank := range p.relays {
 		if rank == len(ranking) {
 			ranking = p.listRanking(match, rank+backupWindow)
 		}
 		index, claim := ranking[rank], getClaim(claims, rank)+getClaim(oldClaims, rank)
-		matchRoom := matchViewersPerCore*p.relays[index].coreCount - claim
-		room := max(min(p.getRoom(index, extraSlack)-claim*p.getUnweightedShare(), matchRoom), 0)
-		if rank >= width && totalRoom+room >= neededRoom {
-			p.rooms = append(p.rooms, max(neededRoom-totalRoom, 0))
-			return p.rooms, max(neededRoom, totalRoom)
+		matchCapacity := matchViewersPerCore*p.relays[index].coreCount - claim
+		capacity := max(min(p.getSpareCapacity(index, extraSlack)-claim*p.getUnweightedShare(), matchCapacity), 0)
+		if rank >= width && totalCapacity+capacity >= neededCapacity {
+			p.spareCapacities = append(p.spareCapacities, max(neededCapacity-totalCapacity, 0))
+			return p.spareCapacities, max(neededCapacity, totalCapacity)
 		}
-		p.rooms, totalRoom = append(p.rooms, room), totalRoom+room
+		p.spareCapacities, totalCapacity = append(p.spareCapacities, capacity), totalCapacity+capacity
 	}
-	return p.rooms, totalRoom
+	return p.spareCapacities, totalCapacity
 }
 
 // countClaimedViewers reveals a crowd before the reports do.
@@ -215,9 +215,9 @@ func getClaim(claims []float64, rank int) float64 {
 	return 0
 }
 
-// getRoom returns how many viewers a relay can take before it is too far above the mean utilization.
+// getSpareCapacity returns how many viewers a relay can take before it is too far above the mean utilization.
 // extraSlack is in viewers.
-func (p *sitePlacer) getRoom(index int, extraSlack float64) float64 {
+func (p *sitePlacer) getSpareCapacity(index int, extraSlack float64) float64 {
 	relay := &p.relays[index]
 	if !relay.usable || relay.suspect {
 		return 0
@@ -245,7 +245,7 @@ func (p *sitePlacer) chooseAnyRelay() int {
 			return getWeight(&p.relays[index])
 		})
 	}
-	index := drawIndex(p.random, len(p.relays), func(index int) float64 { return p.getRoom(index, 0) })
+	index := drawIndex(p.random, len(p.relays), func(index int) float64 { return p.getSpareCapacity(index, 0) })
 	if index < 0 {
 		index = drawUsableRelay(func(relay *relayState) float64 { return relay.countViewersBelow(1) })
 	}

@@ -145,7 +145,7 @@ func TestLastRoomIsFoundAndTicketsAreLimitedToTwiceIt(t *testing.T) {
 	placer, standbyCounts := buildPlacer(reports), map[string]int{}
 	for index := range 2 * (128 - 96) {
 		if isFull, first := placer.sitePlacers[""].isFull(), placeViewer(placer, "final", 0)[0]; isFull || first != reports[77].ID {
-			t.Fatalf("ticket %d: full %v, first candidate %s; expected room on %s", index, isFull, first, reports[77].ID)
+			t.Fatalf("ticket %d: full %v, first candidate %s; expected capacity on %s", index, isFull, first, reports[77].ID)
 		}
 	}
 	for range 100 {
@@ -156,7 +156,7 @@ func TestLastRoomIsFoundAndTicketsAreLimitedToTwiceIt(t *testing.T) {
 	}
 	reports[77].Load.Utilization, reports[77].Load.ViewerCount = 0.5, 64
 	if placer.Update(time.Second, NewRelaySet(reports, placer.RelaySet), 1); placer.sitePlacers[""].isFull() {
-		t.Error("the cluster is full after a report of room")
+		t.Error("the cluster is full after a report of capacity")
 	}
 }
 

@@ -90,7 +90,7 @@ type Request struct {
 	OriginSites [cluster.OriginCount]string
 	// HasStaleReports is true if the reports are too old to show that a site is full.
 	HasStaleReports bool
-	// PreferredRelay, if not empty, already has the viewer's connection and the match. It comes first if it has room.
+	// PreferredRelay, if not empty, already has the viewer's connection and the match. It comes first if it has capacity.
 	PreferredRelay string
 }
 
@@ -99,7 +99,7 @@ type Placement struct {
 	// RelayIDs has up to CandidateCount relays, in the order in which to try them. It is empty only
 	// if no relay is usable: a viewer that is failing over needs candidates even if IsFull.
 	RelayIDs []string
-	// IsFull is true if no site has room.
+	// IsFull is true if no site has capacity.
 	IsFull bool
 }
 
@@ -110,11 +110,11 @@ func (p *Placer) Place(request Request) Placement {
 		return Placement{IsFull: true}
 	}
 	isFull := site.isFull() && !request.HasStaleReports
-	ids, hasStandbyRoom := site.placeViewer(request.Match, request.ViewerCount, request.PreferredRelay)
+	ids, hasStandbyCapacity := site.placeViewer(request.Match, request.ViewerCount, request.PreferredRelay)
 	other, index := p.chooseFailoverSite(request, site), otherSiteIndex
 	if other == nil {
 		other = p.drawSite(func(other *sitePlacer) bool { return other != site })
-	} else if !hasStandbyRoom && !request.HasStaleReports {
+	} else if !hasStandbyCapacity && !request.HasStaleReports {
 		index = standbyIndex
 	}
 	if other != nil {
@@ -133,37 +133,37 @@ func (p *Placer) chooseSite(request Request) *sitePlacer {
 		return own
 	}
 	return cmp.Or(
-		p.drawSiteWithRoom(request, request.Site),
+		p.drawSiteWithCapacity(request, request.Site),
 		p.drawSite(func(site *sitePlacer) bool { return !site.isFull() }),
 		own,
 		p.drawSite(func(*sitePlacer) bool { return true }),
 	)
 }
 
-// chooseFailoverSite returns the site to which a viewer moves if own fails, or nil if none has room. The relay there
+// chooseFailoverSite returns the site to which a viewer moves if own fails, or nil if none has capacity. The relay there
 // may have to start a small match, which takes about a second longer from a distant origin. So such a match uses
-// the site of an origin, provided that all viewers of own would fit there. See journal/site-loss.md.
+// the site of an origin, provided that all viewers of own would fit there. See journal/decisions/site-loss.md.
 func (p *Placer) chooseFailoverSite(request Request, own *sitePlacer) *sitePlacer {
 	for _, name := range request.OriginSites {
 		site := p.sitePlacers[name]
-		if name == "" || site == nil || site == own || site.getSiteRoom() <= own.viewerCount+own.pendingViewerCount {
+		if name == "" || site == nil || site == own || site.getSiteSpareCapacity() <= own.viewerCount+own.pendingViewerCount {
 			continue
 		}
 		if site.estimateWidth(request.ViewerCount) <= RootCount {
 			return site
 		}
 	}
-	return p.drawSiteWithRoom(request, own.name)
+	return p.drawSiteWithCapacity(request, own.name)
 }
 
-// drawSiteWithRoom returns a site other than excludedName, or nil. It draws, in proportion to their room,
+// drawSiteWithCapacity returns a site other than excludedName, or nil. It draws, in proportion to their capacity,
 // from as many sites as the match needs. Rendezvous order keeps a small match in few sites, and differs
 // by match and by excludedName, so that the viewers of a failed site spread over all others.
-func (p *Placer) drawSiteWithRoom(request Request, excludedName string) *sitePlacer {
+func (p *Placer) drawSiteWithCapacity(request Request, excludedName string) *sitePlacer {
 	key := request.Match + " " + excludedName
 	var ranking []scoredRelay
 	for name, site := range p.sitePlacers {
-		if name != excludedName && site.getSiteRoom() > 0 {
+		if name != excludedName && site.getSiteSpareCapacity() > 0 {
 			ranking = append(ranking, scoreRelay(key, name))
 		}
 	}
@@ -177,7 +177,7 @@ func (p *Placer) drawSiteWithRoom(request Request, excludedName string) *sitePla
 	if len(sites) == 0 {
 		return nil
 	}
-	return sites[drawIndex(p.random, len(sites), func(index int) float64 { return sites[index].getSiteRoom() })]
+	return sites[drawIndex(p.random, len(sites), func(index int) float64 { return sites[index].getSiteSpareCapacity() })]
 }
 
 // drawSite draws from the eligible sites in proportion to their usable cores. It returns nil if they have none.
@@ -194,8 +194,8 @@ func (p *Placer) drawSite(isEligible func(*sitePlacer) bool) *sitePlacer {
 	return sites[drawIndex(p.random, len(sites), func(index int) float64 { return sites[index].coreCount })]
 }
 
-// getSiteRoom returns how many viewers of other sites fit. A site whose relays are all suspect has probably failed.
-func (p *sitePlacer) getSiteRoom() float64 {
+// getSiteSpareCapacity returns how many viewers of other sites fit. A site whose relays are all suspect has probably failed.
+func (p *sitePlacer) getSiteSpareCapacity() float64 {
 	if p.suspectCount == p.usableCount {
 		return 0
 	}
@@ -203,7 +203,7 @@ func (p *sitePlacer) getSiteRoom() float64 {
 }
 
 // drawFailoverRelay returns the ID of a usable relay for a viewer of another site, without counting it as load.
-// The first ranks with room are the most likely to have the match already.
+// The first ranks with capacity are the most likely to have the match already.
 func (p *sitePlacer) drawFailoverRelay(match string, viewerCount int) string {
 	width := max(p.estimateWidth(viewerCount), RootCount)
 	var relays []*relayState
@@ -215,6 +215,6 @@ func (p *sitePlacer) drawFailoverRelay(match string, viewerCount int) string {
 	if len(relays) == 0 {
 		return p.relays[p.chooseAnyRelay()].id
 	}
-	getRoom := func(index int) float64 { return relays[index].countViewersBelow(1) }
-	return relays[drawIndex(p.random, len(relays), getRoom)].id
+	getSpareCapacity := func(index int) float64 { return relays[index].countViewersBelow(1) }
+	return relays[drawIndex(p.random, len(relays), getSpareCapacity)].id
 }

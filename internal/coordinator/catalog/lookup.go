@@ -80,7 +80,7 @@ func (c *Catalog) LookUpMatch(ctx context.Context, id string) (lookup Lookup, er
 			lookup.Match, err = c.Store.GetMatch(ctx, id)
 		}
 	}
-	if err = cmp.Or(err, c.checkConfirmed(&lookup.Match)); err != nil || lookup.IsFinal() {
+	if err = cmp.Or(err, c.checkConfirmed(&lookup.Match)); err != nil || lookup.IsFinal() && lookup.State == protocol.MatchDeleted {
 		return lookup, err
 	}
 	if holders := lookup.ListHolders(); len(holders) > 0 {
@@ -91,12 +91,13 @@ func (c *Catalog) LookUpMatch(ctx context.Context, id string) (lookup Lookup, er
 		if err == nil {
 			lookup.Match, err = c.Store.GetMatch(ctx, id)
 		}
-		if err = cmp.Or(err, c.checkConfirmed(&lookup.Match)); err != nil || lookup.IsFinal() {
+		if err = cmp.Or(err, c.checkConfirmed(&lookup.Match)); err != nil {
 			return lookup, err
 		}
 		uncompared = slices.DeleteFunc(uncompared, func(node string) bool { return slices.Contains(answered, node) })
 	}
-	if len(uncompared) >= nodeapi.Quorum {
+	// A finished match needs the import for its deletion and its keep, but stays available without one.
+	if len(uncompared) >= nodeapi.Quorum && !lookup.IsFinal() {
 		lookup.Doubt = newDoubt(uncompared, id)
 	}
 	return lookup, nil

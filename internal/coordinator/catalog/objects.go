@@ -39,7 +39,7 @@ func (b *importBatch) importRelease(
 	if stale.addCopies(key, replicas); isInBackup {
 		b.countRestoredRecord(key, false, false)
 	}
-	if match.Revision == 0 || !match.MergeStored(stored) {
+	if match.Revision == 0 || !match.MergeStored(stored) && match.IsConfirmed() {
 		return true, nil
 	}
 	match.MatchRecord, match.AnsweredNodes, match.Ending = match.ToReleased(), nil, false

@@ -71,6 +71,22 @@ func TestRebuildRecoversWholeRecordsAndSchedules(t *testing.T) {
 	}
 }
 
+// The archive nodes have the schedule from a coordinator, and its broadcast only from an origin.
+func TestRebuiltBroadcastGetsTheTitleAndStartTimeOfItsSchedule(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, largeQuota)
+	schedule := f.putMatch(newStoredSchedule("final", "Grand final"))
+	key := schedule.Key().NewBroadcastKey(time.Now())
+	f.saveEpoch(key, 1, cluster.ReplicaSet{Archives: holderIDs})
+	for range 2 { // the second rebuild has only the copies that the first has left
+		f.startEtcd(largeQuota)
+		f.requireImport("final live")
+		if match := f.findMatch(key); match.Title != schedule.Title || !match.StartsAt.Equal(schedule.StartsAt) {
+			t.Fatalf("title = %q and starts_at = %v, expected those of the schedule", match.Title, match.StartsAt)
+		}
+	}
+}
+
 func TestScheduleThatARollbackHasLostChangesReturnsToItsLatestState(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, largeQuota)

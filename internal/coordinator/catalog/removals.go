@@ -229,13 +229,13 @@ func (c *Catalog) CheckNodeAdmitted(ctx context.Context, status *cluster.NodeSta
 	return c.Store.PutNode(ctx, stored)
 }
 
-// RegisterNodes lists as down those archive nodes of ids that no coordinator has heard since etcd lost its data. They then
+// RegisterNodes lists as down those archive nodes of ids that no coordinator has had contact with since etcd lost its data. They then
 // count as uncompared. An operator can remove them, which gives their matches other nodes. disks may name their disks.
 func (c *Catalog) RegisterNodes(ctx context.Context, ids []string, disks map[string]string) error {
-	storedNodes, heard := c.Store.ListNodes(), c.ListArchives()
+	storedNodes, reporting := c.Store.ListNodes(), c.ListArchives()
 	for _, id := range ids {
 		stored, isStored := storedNodes[id]
-		isListed := isStored || slices.ContainsFunc(heard, func(report membership.Report) bool { return report.ID == id })
+		isListed := isStored || slices.ContainsFunc(reporting, func(report membership.Report) bool { return report.ID == id })
 		lacksDisk := isStored && stored.InternalURL == "" && !stored.Removed && stored.BackupDisk == "" && disks[id] != ""
 		if isListed && !lacksDisk {
 			continue

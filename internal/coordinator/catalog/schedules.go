@@ -118,12 +118,14 @@ func (b *importBatch) importSchedules(ctx context.Context, keys []cluster.MatchK
 				return nil, err
 			}
 		}
-		if b.resolveSchedule(key, &match, replicas) {
+		completesBroadcast := completeBroadcast(key, &match, replicas)
+		if completesBroadcast || b.resolveSchedule(key, &match, replicas) {
 			changesByName[key.Name()] = []store.Match{match}
 		} else if match.State == protocol.MatchScheduled && match.Key() == key.StreamKey() {
 			b.refreshScheduleCopies(match.MatchRecord, replicas)
 		}
-		if match.State != protocol.MatchScheduled || match.Key() != key.StreamKey() {
+		// The write of a completed broadcast can fail, so only a later import deletes the copies of its schedule.
+		if !completesBroadcast && (match.State != protocol.MatchScheduled || match.Key() != key.StreamKey()) {
 			stale.addCopies(key, replicas)
 		}
 		if isInBackup {
@@ -132,6 +134,24 @@ func (b *importBatch) importSchedules(ctx context.Context, keys []cluster.MatchK
 	}
 	b.deleteStaleCopies(ctx, stale)
 	return b.writeChanges(ctx, changesByName)
+}
+
+// completeBroadcast gives match the fields of the latest of replicas, the copies of the schedule with key, if match is a
+// broadcast of that schedule and was rebuilt without a record. The copy of a record that has started still overrides them.
+func completeBroadcast(key cluster.MatchKey, match *store.Match, replicas []nodeapi.Replica) (isChanged bool) {
+	if !match.IsStartsAtUnknown || match.Epoch == 0 || match.State == protocol.MatchDeleted || match.Key().StreamKey() != key.StreamKey() {
+		return false
+	}
+	var schedule *cluster.MatchRecord
+	for _, replica := range replicas {
+		if held := replica.Summary.Record; held != nil && held.State == protocol.MatchScheduled {
+			schedule = new(cluster.MergeRecords(*cmp.Or(schedule, held), *held))
+		}
+	}
+	if schedule != nil {
+		match.Title, match.StartsAt, match.IsStartsAtUnknown = schedule.Title, schedule.StartsAt, false
+	}
+	return schedule != nil
 }
 
 // refreshScheduleCopies updates the older ones of replicas, and adds copies until there are nodeapi.ReplicaCount.

@@ -72,3 +72,16 @@ func TestRecordIsDoubtedWhileTwoNodesCouldContradictIt(t *testing.T) {
 		}
 	}
 }
+
+func TestLookupAfterARollbackFindsTheDeletionOfAFinishedMatch(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, largeQuota)
+	finished := f.startMatch(newStoredSchedule("final", ""))
+	finished.State, finished.EndedAt = protocol.MatchEnded, firstTime
+	finished = f.putMatch(finished)
+	testenv.RequireNoError(t, f.DeleteMatch(t.Context(), finished))
+	f.rollBack(finished)
+	if lookup := testenv.Must(f.LookUpMatch(t.Context(), "final"))(t); lookup.State != protocol.MatchDeleted {
+		t.Errorf("state = %s with the doubt %v, expected deleted", lookup.State, lookup.Doubt)
+	}
+}

@@ -18,7 +18,7 @@ func (f *fixture) storeOldRemovals(ids ...string) {
 	}
 }
 
-// requireImportedRemovals makes every node but a3 unheard, including a4, and compares the IDs that are then removed.
+// requireImportedRemovals makes every node but a3 silent, including a4, and compares the IDs that are then removed.
 func (f *fixture) requireImportedRemovals(expected ...string) {
 	f.t.Helper()
 	for _, id := range holderIDs {
@@ -56,7 +56,7 @@ func TestRemovalInABackupDoesNotApplyToAReusedID(t *testing.T) {
 	delete(f.summaries, "a0")
 	testenv.RequireNoError(t, f.RestoreRemovals(t.Context(), []string{"a0", "a4"}, nil))
 	if removed, down := f.listArchiveIDs(isRemoved), f.listArchiveIDs(isPresent); !slices.Equal(removed, []string{"a4"}) || !slices.Equal(down, []string{"a0"}) {
-		t.Errorf("removed nodes = %v and unheard nodes = %v, expected [a4] and [a0]", removed, down)
+		t.Errorf("removed nodes = %v and silent nodes = %v, expected [a4] and [a0]", removed, down)
 	}
 }
 

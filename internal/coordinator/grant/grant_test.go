@@ -38,14 +38,14 @@ func TestCheckEncoderAbsent(t *testing.T) {
 		evidence Evidence
 		expected protocol.ErrorCode
 	}{
-		"one origin hears the encoder":   {buildEvidence(unreachable, publishing), protocol.CodeEncoderActive},
-		"the encoder is connecting":      {buildEvidence(restarted, restarted).withGrantAge(time.Second), protocol.CodeEncoderActive},
-		"the encoder never connected":    {buildEvidence(restarted, restarted).withGrantAge(ConnectGrace), ""},
-		"the encoder crashed at once":    {buildEvidence(stopped, restarted).withGrantAge(time.Second), ""},
-		"one origin is partitioned":      {buildEvidence(unreachable, stopped), ""},
-		"a heartbeat contradicts":        {buildEvidence(OriginEvidence{Live: true, ReportedPublishing: true}, restarted), protocol.CodeUnavailable},
-		"the coordinator is partitioned": {buildEvidence(unreachable, dead), protocol.CodeUnavailable},
-		"both origins are dead":          {buildEvidence(dead, dead), ""},
+		"one origin is in contact with the encoder": {buildEvidence(unreachable, publishing), protocol.CodeEncoderActive},
+		"the encoder is connecting":                 {buildEvidence(restarted, restarted).withGrantAge(time.Second), protocol.CodeEncoderActive},
+		"the encoder never connected":               {buildEvidence(restarted, restarted).withGrantAge(ConnectGrace), ""},
+		"the encoder crashed at once":               {buildEvidence(stopped, restarted).withGrantAge(time.Second), ""},
+		"one origin is partitioned":                 {buildEvidence(unreachable, stopped), ""},
+		"a heartbeat contradicts":                   {buildEvidence(OriginEvidence{Live: true, ReportedPublishing: true}, restarted), protocol.CodeUnavailable},
+		"the coordinator is partitioned":            {buildEvidence(unreachable, dead), protocol.CodeUnavailable},
+		"both origins are dead":                     {buildEvidence(dead, dead), ""},
 	} {
 		t.Run(name, func(t *testing.T) { testenv.RequireCode(t, CheckEncoderAbsent(current, test.evidence), test.expected) })
 	}

@@ -24,7 +24,7 @@ type OriginEvidence struct {
 	ID string
 	// Status is nil if the origin did not answer the probe.
 	Status *protocol.EncoderStatus
-	// Live is true if any coordinator hears the origin.
+	// Live is true if any coordinator is in contact with the origin.
 	Live bool
 	// ReportedPublishing is true if a current heartbeat says that it receives the match.
 	ReportedPublishing bool

@@ -10,12 +10,12 @@ import (
 // maxUnprotectedRatio allows for the viewers that have just joined or moved, and have no standby yet.
 const maxUnprotectedRatio = 0.1
 
-// assessFailover says whether the other relays have room for the viewers of the busiest, and whether viewers have standbys.
+// assessFailover says whether the other relays have capacity for the viewers of the busiest, and whether viewers have standbys.
 func assessFailover(nodes []cluster.NodeStatus) cluster.Verdict {
 	var busiest *cluster.NodeStatus
 	for index := range nodes {
 		node := &nodes[index]
-		if isHeardRelay(node) && (busiest == nil || node.Load.ViewerCount > busiest.Load.ViewerCount) {
+		if isReportingRelay(node) && (busiest == nil || node.Load.ViewerCount > busiest.Load.ViewerCount) {
 			busiest = node
 		}
 	}
@@ -25,10 +25,10 @@ func assessFailover(nodes []cluster.NodeStatus) cluster.Verdict {
 	spareViewerCount, viewerCount := 0, 0
 	for index := range nodes {
 		node := &nodes[index]
-		if isHeardRelay(node) {
+		if isReportingRelay(node) {
 			viewerCount += node.Load.ViewerCount
 		}
-		if isHeardRelay(node) && node.State == stateReady && node != busiest {
+		if isReportingRelay(node) && node.State == stateReady && node != busiest {
 			spareViewerCount += int((1 - node.Load.Utilization) / topology.EstimateViewerCost(&node.Load))
 		}
 	}
@@ -37,7 +37,7 @@ func assessFailover(nodes []cluster.NodeStatus) cluster.Verdict {
 		level, outcome = cluster.HealthDegraded, "would not survive"
 	}
 	summary := fmt.Sprintf(
-		"The cluster %s the loss of its busiest relay: %s has %d viewers, and the others have room for about %d.",
+		"The cluster %s the loss of its busiest relay: %s has %d viewers, and the others have capacity for about %d.",
 		outcome, busiest.ID, busiest.Load.ViewerCount, spareViewerCount)
 	if count := CountUnprotectedViewers(nodes); float64(count) > maxUnprotectedRatio*float64(viewerCount) {
 		level = cluster.HealthDegraded
@@ -47,27 +47,27 @@ func assessFailover(nodes []cluster.NodeStatus) cluster.Verdict {
 	return cluster.Verdict{Level: level, Summary: summary}
 }
 
-// CountUnprotectedViewers returns the number of viewers for whom no other relay has promised room.
+// CountUnprotectedViewers returns the number of viewers for whom no other relay has reserved capacity.
 func CountUnprotectedViewers(nodes []cluster.NodeStatus) int {
-	promiseCounts := map[string]int{}
+	reservationCounts := map[string]int{}
 	for index := range nodes {
-		if node := &nodes[index]; isHeardRelay(node) {
+		if node := &nodes[index]; isReportingRelay(node) {
 			for relay, count := range node.Load.Standbys {
 				if relay != node.ID {
-					promiseCounts[relay] += count
+					reservationCounts[relay] += count
 				}
 			}
 		}
 	}
 	unprotectedCount := 0
 	for index := range nodes {
-		if node := &nodes[index]; isHeardRelay(node) {
-			unprotectedCount += max(node.Load.ViewerCount-promiseCounts[node.ID], 0)
+		if node := &nodes[index]; isReportingRelay(node) {
+			unprotectedCount += max(node.Load.ViewerCount-reservationCounts[node.ID], 0)
 		}
 	}
-	return max(unprotectedCount-promiseCounts[""], 0)
+	return max(unprotectedCount-reservationCounts[""], 0)
 }
 
-func isHeardRelay(node *cluster.NodeStatus) bool {
+func isReportingRelay(node *cluster.NodeStatus) bool {
 	return node.Role == cluster.RoleRelay && node.Live && !node.Stale
 }

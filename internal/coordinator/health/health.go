@@ -23,7 +23,7 @@ type Input struct {
 	LiveMatches []string
 	// IsComplete is true if the absence of a node is evidence that it is down.
 	IsComplete bool
-	// IsIsolated is true while the coordinator hears no other node.
+	// IsIsolated is true while the coordinator is in contact with no other node.
 	IsIsolated bool
 }
 
@@ -36,9 +36,9 @@ func AssessCluster(input Input) cluster.Health {
 		nodes := summarizeNodes(staying)
 		health.Watching, health.Saving = assessWatching(input, nodes), assessSaving(input, nodes)
 	} else {
-		health.Watching = cluster.Verdict{Level: cluster.HealthUnknown, Summary: "This coordinator has not heard every node since it started."}
+		health.Watching = cluster.Verdict{Level: cluster.HealthUnknown, Summary: "This coordinator has not had a heartbeat from every node since it started."}
 		if input.IsComplete {
-			health.Watching.Summary = "This coordinator hears no other node. It has been paused or cut off, or they are all down."
+			health.Watching.Summary = "This coordinator is in contact with no other node. It has been paused or cut off, or they are all down."
 		}
 		health.Saving = health.Watching
 	}

@@ -22,8 +22,6 @@ const (
 	expiryInterval = time.Second
 	// expiryRate is the most deletions per second, which is six times the peak's rate of ends.
 	expiryRate = 20
-	// maxUptimeLead exceeds what the end of a match can be ahead of an uptime that a pass has read.
-	maxUptimeLead = time.Minute
 )
 
 // PurgeMatch deletes a match whose record is deleted from the object store.
@@ -83,40 +81,27 @@ func (t *Tier) getMaxAge() time.Duration {
 	return 0
 }
 
-// ageLimit selects the matches that are older than maxAge both on the wall clock and on the uptime.
-type ageLimit struct {
-	endedBefore    time.Time
-	uptime, maxAge time.Duration
-}
-
-func (l ageLimit) isExceeded(endedAt time.Time, endUptime time.Duration) bool {
-	if endUptime > l.uptime+maxUptimeLead { // it is that of an earlier etcd, so the age counts from the start of this one
-		endUptime = 0
-	}
-	return endedAt.Before(l.endedBefore) && l.uptime-endUptime > l.maxAge
-}
-
 // expireMatches is a pass over the part of the index by end time that is older than the limit.
 func (t *Tier) expireMatches(ctx context.Context) (skippedCount int, err error) {
-	limit := ageLimit{maxAge: t.getMaxAge()}
-	if limit.maxAge == 0 || wait.Sleep(ctx, expiryInterval) != nil || t.MayLackRecords() {
+	maxAge := t.getMaxAge()
+	if maxAge == 0 || wait.Sleep(ctx, expiryInterval) != nil || t.MayLackRecords() {
 		return 0, nil
 	}
-	if limit.uptime, err = t.Store.ReadUptime(ctx); err != nil || limit.uptime <= limit.maxAge {
-		return 0, err
-	}
-	limit.endedBefore = time.Now().Add(-limit.maxAge)
 	for _, directory := range t.listOwned() {
+		limit, err := t.readAgeLimit(ctx, directory, maxAge)
+		if err != nil || limit.uptime <= maxAge {
+			return skippedCount, err
+		}
 		for after := cluster.FormatEndCursor(limit.endedBefore, ""); after != ""; {
 			var ends []bucket.End
 			if ends, after, err = t.bucket.ListEnds(ctx, directory, after, objectstore.MaxPageSize); err != nil {
 				return skippedCount, err
 			}
 			for _, end := range ends {
-				if !t.isWorker() || t.MayLackRecords() || t.getMaxAge() != limit.maxAge {
+				if !t.isWorker() || t.MayLackRecords() || t.getMaxAge() != maxAge {
 					return skippedCount, errPassOmitted
-				} else if end.IsKept || !limit.isExceeded(end.EndedAt, end.Uptime) ||
-					!t.expiries.startTask(ctx, end.Key, func() error { return t.expireMatch(ctx, end, limit) }) {
+				} else if end.IsKept || !limit.isExceeded(newEndMark(end)) ||
+					!t.expiries.startTask(ctx, end.Key, func() error { return t.expireMatch(ctx, end, maxAge) }) {
 					skippedCount++
 				}
 			}
@@ -126,7 +111,7 @@ func (t *Tier) expireMatches(ctx context.Context) (skippedCount int, err error) 
 }
 
 // expireMatch decides by the record, because end may be outdated.
-func (t *Tier) expireMatch(ctx context.Context, end bucket.End, limit ageLimit) error {
+func (t *Tier) expireMatch(ctx context.Context, end bucket.End, maxAge time.Duration) error {
 	if err := t.expiryLimiter.Wait(ctx); err != nil {
 		return err
 	}
@@ -140,11 +125,14 @@ func (t *Tier) expireMatch(ctx context.Context, end bucket.End, limit ageLimit) 
 		return t.bucket.DeleteMatch(ctx, end.Key, end.EndedAt)
 	}
 	// A record in etcd may be older than the bucket's, and is released soon.
-	if match.Revision != store.ReleasedRevision || !t.bucket.IsOwned(match.Object.Directory) ||
-		match.IsKept() || !limit.isExceeded(match.EndedAt, match.EndMark.Uptime) {
+	if match.Revision != store.ReleasedRevision || !t.bucket.IsOwned(match.Object.Directory) || match.IsKept() {
 		return nil
 	}
-	if match, err = t.Store.RecallMatch(ctx, match, guard); err == nil {
+	// The record can be in another directory than end.
+	if limit, err := t.readAgeLimit(ctx, match.Object.Directory, maxAge); err != nil || !limit.isExceeded(match.EndMark) {
+		return err
+	}
+	if match, err = t.recallReleased(ctx, match, guard); err == nil {
 		err = t.DeleteMatch(ctx, match)
 	}
 	if err == nil {

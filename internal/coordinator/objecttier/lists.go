@@ -52,6 +52,9 @@ func (t *Tier) CompletePage(
 		entries = append(entries, listEntry{cursor: query.FormatCursor(&matches[index].MatchRecord), match: &matches[index]})
 	}
 	entries, next = cutPage(entries, chooseEarlier(next, storedNext), query.Limit)
+	if entries, next, err = t.addUnindexedAliases(ctx, &query, entries, next); err != nil {
+		return nil, "", t.redactError(err)
+	}
 	if entries, err = t.resolveEntries(ctx, &query, entries, next); err != nil {
 		return nil, "", err
 	}
@@ -118,21 +121,53 @@ func cutPage(entries []listEntry, next string, limit int) ([]listEntry, string) 
 	return entries, next
 }
 
-// listPassedIDs returns the IDs before the page of query whose aliases can be on it. next is the page's last cursor, or
-// empty. An alias extends its original ID, so every cursor between the two starts with that ID.
-func listPassedIDs(query *cluster.ListQuery, next string) (ids []string) {
-	if query.IsByEnd {
-		return nil
-	}
+// mayHaveAliasOnPage reports whether an alias that starts with stem can be on the page of query. next is the page's last
+// cursor, or empty.
+func mayHaveAliasOnPage(query *cluster.ListQuery, next, stem string) bool {
 	after, before := query.GetCursorRange()
-	end := chooseEarlier(next, before)
+	aliasPrefix, end := stem+cluster.AliasSeparator, chooseEarlier(next, before)
+	return !query.IsByEnd && after[:min(len(aliasPrefix), len(after))] <= aliasPrefix && (end == "" || aliasPrefix < end)
+}
+
+// listPassedIDs returns the IDs before the page of query whose aliases can be on it. An alias extends its original ID, so
+// every cursor between the two starts with that ID.
+func listPassedIDs(query *cluster.ListQuery, next string) (ids []string) {
+	after, _ := query.GetCursorRange()
 	for length := 1; length <= min(len(after), cluster.AliasStemLength); length++ {
-		aliasPrefix := after[:length] + cluster.AliasSeparator
-		if after[:min(length+1, len(after))] <= aliasPrefix && (end == "" || aliasPrefix < end) {
+		if mayHaveAliasOnPage(query, next, after[:length]) {
 			ids = append(ids, after[:length])
 		}
 	}
 	return ids
+}
+
+// addUnindexedAliases completes a result of cutPage with the aliases that the object store's index lacks. Such an alias shares
+// its stem with its original ID, so that ID is on the page too unless one of the page's two bounds starts with the stem.
+func (t *Tier) addUnindexedAliases(
+	ctx context.Context, query *cluster.ListQuery, entries []listEntry, next string,
+) ([]listEntry, string, error) {
+	after, before := query.GetCursorRange()
+	var scannedStem string
+	for _, bound := range []*string{&after, &next} { // the first scan can lower next
+		stem := (*bound)[:min(len(*bound), cluster.AliasStemLength)]
+		if len(stem) < cluster.AliasStemLength || stem == scannedStem || !mayHaveAliasOnPage(query, next, stem) {
+			continue
+		}
+		aliases, err := t.bucket.ScanAliases(ctx, stem)
+		if err != nil {
+			return nil, "", err
+		}
+		var added []listEntry
+		for _, alias := range aliases {
+			if alias.ID > after && (before == "" || alias.ID < before) {
+				added = append(added, listEntry{cursor: alias.ID, id: alias.OriginalID})
+			}
+		}
+		added, next = cutPage(added, next, maxListedCount)
+		entries, next = cutPage(append(entries, added...), next, query.Limit)
+		scannedStem = stem
+	}
+	return entries, next, nil
 }
 
 // resolveEntries returns an entry with a match for each one that query selects, and may repeat some or exceed next. It

@@ -136,7 +136,7 @@ func (t *Tier) assignIDs(ctx context.Context, records []bucket.Record) ([]store.
 		match, name := &matches[index], names[index]
 		if match.Revision == 0 || match.Epoch == 0 { // a schedule that etcd has not seen start keeps its ID
 			*match = store.Match{MatchRecord: stored.MatchRecord, Revision: store.ReleasedRevision}
-			match.EndMark = store.EndMark{EndedAt: stored.EndedAt, Uptime: stored.EndUptime}
+			match.EndMark = store.EndMark{EndedAt: stored.EndedAt, Uptime: stored.EndUptime, OwnershipID: stored.OwnershipID}
 			if isTaken[name] || holders[index].Revision != 0 && holders[index].Key() != keys[index] {
 				match.Match, match.Incarnation = keys[index].FormatAlias(), keys[index]
 			}
@@ -168,10 +168,20 @@ func (t *Tier) RecallMatch(ctx context.Context, key cluster.MatchKey) (store.Mat
 			return match, err
 		} else if !t.bucket.IsOwned(match.Object.Directory) {
 			return store.Match{}, t.newForeignError(&match)
-		} else if match, err = t.Store.RecallMatch(ctx, match, guard); !errors.Is(err, store.ErrConflict) {
+		} else if match, err = t.recallReleased(ctx, match, guard); !errors.Is(err, store.ErrConflict) {
 			return match, err
 		}
 	}
+}
+
+// recallReleased is store.Store.RecallMatch with an EndMark in the uptime of this etcd, as putRecord requires.
+func (t *Tier) recallReleased(ctx context.Context, match store.Match, guard store.ReleaseGuard) (store.Match, error) {
+	counter, err := t.readCounter(ctx, match.Object.Directory)
+	if err != nil {
+		return store.Match{}, err
+	}
+	match.EndMark = store.EndMark{EndedAt: match.EndedAt, Uptime: counter.convertEndUptime(match.EndMark)}
+	return t.Store.RecallMatch(ctx, match, guard)
 }
 
 func (t *Tier) newForeignError(match *store.Match) error {

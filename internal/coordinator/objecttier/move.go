@@ -178,7 +178,11 @@ func (t *Tier) uploadFrames(ctx context.Context, match *cluster.MatchRecord) (cl
 }
 
 func (t *Tier) putRecord(ctx context.Context, match *store.Match) error {
-	err := t.bucket.PutRecord(ctx, bucket.Record{MatchRecord: match.MatchRecord, EndUptime: match.EndMark.Uptime})
+	ownership, err := t.Store.ReadOwnership(ctx, match.Object.Directory)
+	if err != nil {
+		return err
+	}
+	err = t.bucket.PutRecord(ctx, bucket.Record{MatchRecord: match.MatchRecord, EndUptime: match.EndMark.Uptime, OwnershipID: ownership.ID})
 	if errors.Is(err, bucket.ErrDeleted) {
 		return store.ErrConflict
 	}

@@ -15,6 +15,7 @@ import (
 
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
+	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/objectstore/bucket"
 )
 
@@ -62,7 +63,6 @@ func TestRetentionAgeNeedsMostNodes(t *testing.T) {
 }
 
 func TestAgeMustPassOnBothClocks(t *testing.T) {
-	const day = 24 * time.Hour
 	now := time.Now()
 	for _, test := range []struct {
 		name                       string
@@ -76,8 +76,8 @@ func TestAgeMustPassOnBothClocks(t *testing.T) {
 		{"etcd is new", 400 * day, 300 * day, 29 * day, false},
 		{"a new etcd has run for the whole age", 400 * day, 300 * day, 31 * day, true},
 	} {
-		limit := ageLimit{endedBefore: now.Add(-30 * day), uptime: test.uptime, maxAge: 30 * day}
-		if actual := limit.isExceeded(now.Add(-test.wallAge), test.endUptime); actual != test.expected {
+		limit := ageLimit{endedBefore: now.Add(-30 * day), uptimeCounter: uptimeCounter{uptime: test.uptime}, maxAge: 30 * day}
+		if actual := limit.isExceeded(store.EndMark{EndedAt: now.Add(-test.wallAge), Uptime: test.endUptime}); actual != test.expected {
 			t.Errorf("%s: isExceeded = %t, expected %t", test.name, actual, test.expected)
 		}
 	}

@@ -42,11 +42,13 @@ func TestTierOnARealServer(t *testing.T) {
 	server := s3test.Start(t)
 	for name, run := range map[string]func(*fixture){
 		"lists are in the order of the IDs that they show": checkOrderOfAliases,
+		"lists have the aliases without an index entry":    checkListOfUnindexedAliases,
 		"an alias that truncates its ID is found":          checkTruncatedAlias,
 		"such an alias is found without its index entry":   checkUnindexedAlias,
 		"the requests of a page do not grow with history":  checkRequestsOfAPage,
 		"IDs that etcd has lost stay taken in an outage":   checkImportOfIDs,
 		"an import of IDs reads only the recent ends":      checkRecentImport,
+		"ages start again at zero after a loss of etcd":    checkAgeAfterLossOfEtcd,
 	} {
 		t.Run(name, func(t *testing.T) { run(openFixture(t, server.NewConfig(t))) })
 	}
@@ -168,7 +170,18 @@ func checkTruncatedAlias(f *fixture) {
 	}
 }
 
-// checkUnindexedAlias has the objects that 88be0893 wrote.
+// deleteAliasIndex leaves the objects that 88be0893 wrote.
+func (f *fixture) deleteAliasIndex(expectedCount int) {
+	f.t.Helper()
+	names, _, err := f.bucket.Client.ListNames(f.t.Context(), f.directory+"/aliases/", "", objectstore.MaxPageSize)
+	if err != nil || len(names) != expectedCount {
+		f.t.Fatalf("the index has %q, with the error %v; expected %d entries", names, err, expectedCount)
+	}
+	for _, name := range names {
+		testenv.RequireNoError(f.t, f.bucket.Client.DeleteObject(f.t.Context(), name))
+	}
+}
+
 func checkUnindexedAlias(f *fixture) {
 	stem := strings.Repeat("x", cluster.AliasStemLength)
 	var keys []cluster.MatchKey
@@ -176,15 +189,28 @@ func checkUnindexedAlias(f *fixture) {
 		keys = append(keys, f.putReleased(id))
 		f.putReleased(id)
 	}
-	names, _, err := f.bucket.Client.ListNames(f.t.Context(), f.directory+"/aliases/", "", objectstore.MaxPageSize)
-	if err != nil || len(names) != 2*len(keys) {
-		f.t.Fatalf("the index has %q, with the error %v; expected %d entries", names, err, 2*len(keys))
-	}
-	for _, name := range names {
-		testenv.RequireNoError(f.t, f.bucket.Client.DeleteObject(f.t.Context(), name))
-	}
+	f.deleteAliasIndex(2 * len(keys))
 	for _, key := range keys {
 		f.requireAlias(key)
+	}
+}
+
+func checkListOfUnindexedAliases(f *fixture) {
+	stem, otherStem := strings.Repeat("x", cluster.AliasStemLength), strings.Repeat("y", cluster.AliasStemLength)
+	// The original IDs sort before, among and after their aliases.
+	ids := []string{stem + "-a", stem + ".8", stem + "a", stem + "b", otherStem + "a", otherStem + "b"}
+	var shown []string
+	for _, id := range ids {
+		shown = append(shown, f.putReleased(id).FormatAlias(), f.putReleased(id).Name())
+	}
+	f.deleteAliasIndex(len(shown))
+	byID := slices.Sorted(slices.Values(shown))
+	for _, limit := range []int{1, 2, 5} {
+		f.requireList(cluster.ListQuery{Limit: limit}, byID)
+	}
+	for _, prefix := range []string{"x", stem, stem + ".", shown[0], shown[6][:120], otherStem + "."} {
+		expected := slices.DeleteFunc(slices.Clone(byID), func(id string) bool { return !strings.HasPrefix(id, prefix) })
+		f.requireList(cluster.ListQuery{Limit: 3, Prefix: prefix}, expected)
 	}
 }
 

@@ -12,40 +12,40 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// Processes holds the archive processes that a coordinator hears, by node ID.
-type Processes map[string]heardProcess
+// Processes holds the archive processes that a coordinator is in contact with, by node ID.
+type Processes map[string]reportedProcess
 
-type heardProcess struct {
+type reportedProcess struct {
 	cluster.Member
-	heardAt time.Duration
+	lastReceivedAt time.Duration
 }
 
 // ListProcesses returns the processes that can vote, among reports at the clock reading now.
 func ListProcesses(now time.Duration, reports []membership.Report) Processes {
 	processes := Processes{}
 	for _, report := range reports {
-		isHeard := report.Live && report.ReceivedAt > 0 && now-report.ReceivedAt < membership.LivenessTimeout
-		if health := report.Load.Archive; isHeard && health != nil && health.Process != "" {
+		isReporting := report.Live && report.ReceivedAt > 0 && now-report.ReceivedAt < membership.LivenessTimeout
+		if health := report.Load.Archive; isReporting && health != nil && health.Process != "" {
 			member := cluster.Member{Node: report.ID, Process: health.Process, Disk: health.Disk}
-			processes[report.ID] = heardProcess{member, report.ReceivedAt}
+			processes[report.ID] = reportedProcess{member, report.ReceivedAt}
 		}
 	}
 	return processes
 }
 
-func (p Processes) countHeard(nodes []string) (count int) {
+func (p Processes) countReporting(nodes []string) (count int) {
 	for _, node := range nodes {
-		if _, isHeard := p[node]; isHeard {
+		if _, isReporting := p[node]; isReporting {
 			count++
 		}
 	}
 	return count
 }
 
-// OpenLedger appends a ledger in which the heard processes of match.Archives vote, unless fewer than a quorum is heard.
-// A node that is not heard may only be cut off from this coordinator, so it keeps its previous voter.
+// OpenLedger appends a ledger in which the reporting processes of match.Archives vote, unless fewer than a quorum is reporting.
+// A node that is not reporting may only be cut off from this coordinator, so it keeps its previous voter.
 func (p Processes) OpenLedger(match *cluster.MatchRecord) (isOpened bool) {
-	if p.countHeard(match.Archives) < nodeapi.Quorum {
+	if p.countReporting(match.Archives) < nodeapi.Quorum {
 		return false
 	}
 	members := make([]cluster.Member, len(match.Archives))
@@ -56,8 +56,8 @@ func (p Processes) OpenLedger(match *cluster.MatchRecord) (isOpened bool) {
 				members[index] = previous
 			}
 		}
-		if heard, isHeard := p[node]; isHeard {
-			members[index] = heard.Member
+		if reporting, isReporting := p[node]; isReporting {
+			members[index] = reporting.Member
 		}
 	}
 	match.Ledgers = match.Ledgers.Append(match.Epoch, rand.Uint32(), members)
@@ -91,8 +91,8 @@ func planLedger(match *store.Match, input ledgerInput) (isChanged bool) {
 		next.Ledgers.Floor = gap
 	}
 	hasNewProcess := slices.ContainsFunc(last.Members, func(member cluster.Member) bool {
-		heard, isHeard := input.processes[member.Node]
-		return isHeard && heard.Member != member && heard.heardAt > input.lastSeenAt
+		reporting, isReporting := input.processes[member.Node]
+		return isReporting && reporting.Member != member && reporting.lastReceivedAt > input.lastSeenAt
 	})
 	isDue := hasNewProcess || last.IsClosing() || last.Epoch < match.Epoch || last.Floor != next.Ledgers.Floor ||
 		!last.HasNodes(match.Archives)

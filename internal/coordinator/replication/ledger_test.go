@@ -12,10 +12,10 @@ import (
 )
 
 // parseProcesses converts "a1 b2" to process 1 of node a and process 2 of node b.
-func parseProcesses(text string, heardAt time.Duration) Processes {
+func parseProcesses(text string, lastReceivedAt time.Duration) Processes {
 	processes := Processes{}
 	for field := range strings.FieldsSeq(text) {
-		processes[field[:1]] = heardProcess{cluster.Member{Node: field[:1], Process: field[1:], Disk: "1"}, heardAt}
+		processes[field[:1]] = reportedProcess{cluster.Member{Node: field[:1], Process: field[1:], Disk: "1"}, lastReceivedAt}
 	}
 	return processes
 }
@@ -36,15 +36,15 @@ func TestPlanLedger(t *testing.T) {
 		input.abandonedThrough = protocol.FrameID{Epoch: 1, Sequence: 7}
 	}
 	for name, test := range map[string]struct {
-		heard    string
-		change   change
-		expected string
+		reporting string
+		change    change
+		expected  string
 	}{
-		"same processes":              {"a1 b1 c1", nil, unchanged},
-		"a node is down":              {"a1 b1", nil, unchanged},
-		"a restart":                   {"a1 b2 c1", nil, "epoch 1 floor 0: a1 b2 c1"},
-		"a restart while one is down": {"a1 b2", nil, "epoch 1 floor 0: a1 b2 c1"},
-		"only the restarted is heard": {"b2", nil, unchanged},
+		"same processes":                  {"a1 b1 c1", nil, unchanged},
+		"a node is down":                  {"a1 b1", nil, unchanged},
+		"a restart":                       {"a1 b2 c1", nil, "epoch 1 floor 0: a1 b2 c1"},
+		"a restart while one is down":     {"a1 b2", nil, "epoch 1 floor 0: a1 b2 c1"},
+		"only the restarted is reporting": {"b2", nil, unchanged},
 		"a heartbeat from before the ledger": {
 			"a1 b0 c1", func(_ *store.Match, input *ledgerInput) { input.lastSeenAt = time.Hour }, unchanged,
 		},
@@ -80,7 +80,7 @@ func TestPlanLedger(t *testing.T) {
 		var match store.Match
 		match.State, match.Epoch, match.Archives = protocol.MatchLive, 1, initialSet.Archives
 		parseProcesses("a1 b1 c1", 0).OpenLedger(&match.MatchRecord)
-		input := ledgerInput{processes: parseProcesses(test.heard, time.Second)}
+		input := ledgerInput{processes: parseProcesses(test.reporting, time.Second)}
 		if test.change != nil {
 			test.change(&match, &input)
 		}

@@ -58,7 +58,7 @@ func (p *planner) planReplicaSet(m *matchCopies, slowVoter string) (cluster.Repl
 	isSettled := m.doubt == nil && len(m.Ledgers.Open) <= 1 && !slices.ContainsFunc(m.Archives, func(node string) bool {
 		return len(m.RetiringArchives) > 0 && m.getReplica(node).Node != "" && !m.hasDecidedFrames(node)
 	})
-	lacksLedger := m.State == protocol.MatchLive && m.Ledgers.IsEmpty() && p.processes.countHeard(m.Archives) < nodeapi.Quorum
+	lacksLedger := m.State == protocol.MatchLive && m.Ledgers.IsEmpty() && p.processes.countReporting(m.Archives) < nodeapi.Quorum
 	var err error
 	for index, node := range m.Archives {
 		canMove := isSettled && slices.Equal(next.Archives, m.Archives)
@@ -69,8 +69,8 @@ func (p *planner) planReplicaSet(m *matchCopies, slowVoter string) (cluster.Repl
 			err = cmp.Or(err, p.assignNode(&next, index, m.ListStoringNodes()))
 		case storageError != nil && (m.doubt != nil || p.assignNode(&next, index, nil) != nil):
 			err = storageError
-		case lacksLedger && p.processes.countHeard([]string{node}) == 0:
-			_ = p.assignNode(&next, index, p.listUnheardNodes()) // the node may yet start
+		case lacksLedger && p.processes.countReporting([]string{node}) == 0:
+			_ = p.assignNode(&next, index, p.listSilentNodes()) // the node may yet start
 		}
 	}
 	// A match of segment format 1 that was imported from fewer nodes may have further holders that are down.
@@ -86,9 +86,9 @@ func (p *planner) planReplicaSet(m *matchCopies, slowVoter string) (cluster.Repl
 	return next.ReplicaSet, cmp.Or(err, m.doubt)
 }
 
-func (p *planner) listUnheardNodes() (nodes []string) {
+func (p *planner) listSilentNodes() (nodes []string) {
 	for _, node := range p.archives {
-		if _, isHeard := p.processes[node.ID]; !isHeard {
+		if _, isReporting := p.processes[node.ID]; !isReporting {
 			nodes = append(nodes, node.ID)
 		}
 	}

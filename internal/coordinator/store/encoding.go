@@ -10,7 +10,7 @@ import (
 )
 
 // A match record is stored as JSON, which is mostly field names. Zstandard with a dictionary of them shrinks the
-// database and the raft log in memory to a third. See journal/record-compression.md.
+// database and the raft log in memory to a third. See journal/decisions/record-compression.md.
 
 // maxCompressedRecordSize bounds the memory of the codecs. A larger record is mostly packed ranges, and stays plain.
 const maxCompressedRecordSize = 8 << 10

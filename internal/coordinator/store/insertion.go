@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// MaxInsertionCount matches have two conditions and two operations each, which leaves room in maxTransactionSize.
+	// MaxInsertionCount matches have two conditions and two operations each, which leaves space in maxTransactionSize.
 	MaxInsertionCount = 50
 	// maxSharedRecordSize keeps a transaction, with two copies of each record, below etcd's default limit of 1.5 MiB.
 	maxSharedRecordSize = 8 << 10

@@ -11,7 +11,7 @@ import (
 )
 
 // etcd counts all keys of a range under a lock, whatever the limit of the request. Paging to the end of a prefix
-// therefore takes quadratic time, and stops all writes meanwhile. See journal/match-index.md.
+// therefore takes quadratic time, and stops all writes meanwhile. See journal/decisions/match-index.md.
 
 const (
 	loadPageSize = 2000

@@ -13,12 +13,11 @@ import (
 )
 
 // etcd keeps four bytes of each match that only the object store has: a hash of its ID, in one of 65,536 shards.
-// That shows which IDs are taken while the object store does not answer. See journal/object-store.md.
+// That shows which IDs are taken while the object store does not answer. See journal/decisions/object-store.md.
 const (
-	releasedPrefix  = "objects/ids/"
-	directoryPrefix = "objects/directories/"
-	importPrefix    = "objects/imports/"
-	idHashSize      = 4
+	releasedPrefix = "objects/ids/"
+	importPrefix   = "objects/imports/"
+	idHashSize     = 4
 )
 
 // ReleasedRevision is the Revision of a record that only the object store has. No write accepts it before RecallMatch.
@@ -104,30 +103,5 @@ func (s *Store) RecallMatch(ctx context.Context, match Match, guard ReleaseGuard
 func (s *Store) FinishPurge(ctx context.Context, match Match) error {
 	match.NeedsPurge, match.RecordVersion = false, match.RecordVersion-1
 	_, err := s.putMatch(ctx, match, nil)
-	return err
-}
-
-// ListDirectories returns the directories that this cluster owns in the object store, the oldest first.
-func (s *Store) ListDirectories(ctx context.Context) (directories []string, err error) {
-	prefix := s.config.Prefix + directoryPrefix
-	response, err := s.executeOperation(ctx,
-		clientv3.OpGet(prefix, clientv3.WithPrefix(), clientv3.WithSort(clientv3.SortByCreateRevision, clientv3.SortAscend)))
-	if err != nil {
-		return nil, err
-	}
-	for _, pair := range response.Get().Kvs {
-		directories = append(directories, string(pair.Key[len(prefix):]))
-	}
-	return directories, nil
-}
-
-// AddDirectory is idempotent. With isFirst, it returns ErrConflict if the cluster has a directory.
-func (s *Store) AddDirectory(ctx context.Context, directory string, isFirst bool) error {
-	prefix := s.config.Prefix + directoryPrefix
-	var conditions []clientv3.Cmp
-	if isFirst {
-		conditions = append(conditions, hasRevision(prefix, 0).WithPrefix())
-	}
-	_, err := s.commitTransaction(ctx, conditions, clientv3.OpPut(prefix+directory, ""))
 	return err
 }

@@ -19,8 +19,8 @@ func (s *Store) CreateSchedule(ctx context.Context, match Match, limit int) (Mat
 	if freeCount <= 0 {
 		return Match{}, protocol.Errorf(protocol.CodeBadRequest, "%d matches are already scheduled; publish or delete some first", limit)
 	}
-	hasRoom := clientv3.Compare(clientv3.Version(s.config.Prefix+scheduleCounterKey), "<", createdCount+int64(freeCount))
-	return s.putMatch(ctx, match, nil, hasRoom)
+	hasCapacity := clientv3.Compare(clientv3.Version(s.config.Prefix+scheduleCounterKey), "<", createdCount+int64(freeCount))
+	return s.putMatch(ctx, match, nil, hasCapacity)
 }
 
 func (c *Cache) getCreatedScheduleCount() int64 {

@@ -14,7 +14,7 @@ import (
 )
 
 // The uptime is a counter in etcd that coordinators advance by their monotonic clocks. It never advances faster than
-// real time, and stops while etcd accepts no writes. See journal/ld53-wrong-host-clock.md.
+// real time, and stops while etcd accepts no writes. See journal/bugs/ld53-wrong-host-clock.md.
 const (
 	uptimeKey      = "uptime"
 	uptimeInterval = time.Second
@@ -30,6 +30,8 @@ type EndMark struct {
 	Uptime time.Duration `json:"uptime_ns"`
 	// IsImported is true if Uptime is that of an import, so it does not order the end among others.
 	IsImported bool `json:"imported,omitempty"`
+	// OwnershipID is bucket.Record.OwnershipID in a record with ReleasedRevision. Uptime may then be that of another etcd.
+	OwnershipID string `json:"-"`
 }
 
 // ReadUptime returns the uptime. Its difference from an EndMark.Uptime never exceeds the true age of that end.

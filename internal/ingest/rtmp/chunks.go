@@ -40,7 +40,7 @@ type chunkStream struct {
 }
 
 // chunkReader reassembles messages. gortmplib's reader cannot bound its memory, and needs the extended
-// timestamp in every continuation chunk. See journal/rtmp-ingest.md.
+// timestamp in every continuation chunk. See journal/decisions/rtmp-ingest.md.
 type chunkReader struct {
 	input     *bufio.Reader
 	chunkSize int

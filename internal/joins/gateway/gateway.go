@@ -67,6 +67,7 @@ func New(runtime *node.Runtime, waitForTurn func(context.Context) error, hasJoin
 	})
 	g.mux.Handle("GET /healthz", node.NewProbeHandler(func() error { return nil }))
 	g.mux.HandleFunc("GET /readyz", g.handleReadiness)
+	runtime.SetPublicReadiness(g.checkIsolation)
 	g.mux.Handle("/", web.Handler())
 	return g
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // IssueTicket answers the ticket request in a viewer's Subscribe. The ticket names this relay first if it has
-// room, and if carriesMatch is true for the viewer's token. It never waits: after any error the viewer repeats its request
+// capacity, and if carriesMatch is true for the viewer's token. It never waits: after any error the viewer repeats its request
 // over HTTP, which a coordinator can answer.
 func (g *Gateway) IssueTicket(subscribe *protocol.Subscribe, carriesMatch func(auth.VerifiedToken) bool) (protocol.Ticket, error) {
 	request, err := joins.AuthorizeJoin(g.runtime.Security, subscribe)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net"
@@ -12,7 +13,6 @@ import (
 
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/joins/snapshot"
-	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/internal/node"
 	"tuvalo.example/spectator/internal/node/wait"
 	"tuvalo.example/spectator/protocol"
@@ -135,10 +135,13 @@ func (g *Gateway) handleReadiness(w http.ResponseWriter, request *http.Request) 
 	if g.latest.Load().isNewerThan(maxPeerSnapshotAge) {
 		w.Header().Set(currentSnapshotHeader, "true")
 	}
+	node.NewProbeHandler(func() error { return cmp.Or(g.checkIsolation(), g.runtime.CheckReadiness()) }).ServeHTTP(w, request)
+}
+
+func (g *Gateway) checkIsolation() error {
 	if g.getPartitionState().isIsolated {
-		httpapi.WriteError(w, protocol.Errorf(protocol.CodeUnavailable,
-			"relay %s reaches no coordinator, no origin and no relay with a current snapshot", g.runtime.Self.ID))
-		return
+		return protocol.Errorf(protocol.CodeUnavailable,
+			"relay %s reaches no coordinator, no origin and no relay with a current snapshot", g.runtime.Self.ID)
 	}
-	node.NewProbeHandler(g.runtime.CheckReadiness).ServeHTTP(w, request)
+	return nil
 }

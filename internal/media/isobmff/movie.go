@@ -15,7 +15,7 @@ import (
 const (
 	// dataHeaderSize is that of an mdat box with a 64-bit size.
 	dataHeaderSize = 16
-	// maxPauseWithAudio is the longest pause that a file with sound keeps. It leaves room below
+	// maxPauseWithAudio is the longest pause that a file with sound keeps. It leaves space below
 	// maxSampleDuration for the skew of the tracks, which are shortened alike.
 	maxPauseWithAudio = maxSampleDuration - 2*protocol.MaxTrackSkew
 	// maxSilenceDuration bounds the index, which has an entry for each silent packet.

@@ -207,7 +207,7 @@ func (s *inputSource) waitUntil(
 	return ctx.Err()
 }
 
-// enqueueFrame returns when the queue has room for another frame.
+// enqueueFrame returns when the queue has space for another frame.
 func (s *inputSource) enqueueFrame(ctx context.Context, frame media.Frame) error {
 	s.mutex.Lock()
 	s.queue.addFrame(frame)

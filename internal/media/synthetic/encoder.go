@@ -1,7 +1,7 @@
 // Package synthetic stands in for a game's encoder. It emits valid Constrained
 // Baseline H.264 (Annex B) with two or three temporal layers: racers circling an arena,
 // tagged in an SEI message and padded to realistic sizes. It can add an Opus track.
-// journal/synthetic-encoder.md explains the design.
+// journal/decisions/synthetic-encoder.md explains the design.
 package synthetic
 
 import (

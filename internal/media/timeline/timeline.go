@@ -5,7 +5,7 @@
 // replaced by that clock's step, which changes the offset of all later timestamps. The reference is the
 // arrival time of a live input, and otherwise the median frame interval of the neighboring frames.
 // Audio takes the offset of the video.
-// journal/timeline-rule.md has the measurements.
+// journal/decisions/timeline-rule.md has the measurements.
 package timeline
 
 import (

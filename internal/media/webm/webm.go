@@ -2,12 +2,10 @@
 package webm
 
 import (
-	"bytes"
+	"encoding/binary"
 	"io"
-	"slices"
 	"time"
 
-	"github.com/at-wat/ebml-go"
 	elements "github.com/at-wat/ebml-go/webm"
 
 	"tuvalo.example/spectator/internal/media/codec"
@@ -34,18 +32,23 @@ const (
 	opusPreRoll = 80 * time.Millisecond
 )
 
-// Writer writes a file whose time starts at its first frame. It never seeks, so the file has no cues.
+// Writer writes a file whose time starts at its first frame. That is playable as a stream. With
+// the trailer and the header of EncodeIndex, players can also seek to the parts that they have not read.
 type Writer struct {
 	output      io.Writer
 	firstConfig protocol.StreamConfig
 	lastConfig  protocol.StreamConfig
-	// audio is nil for a file without sound.
-	audio *isobmff.GaplessTrack
+	// audio is the zero value for a file without sound.
+	audio isobmff.GaplessTrack
 	// A timestamp minus origin is the time in the file, and lastTime the highest such time.
 	origin, lastTime time.Duration
-	cluster          elements.Cluster
-	clusterSize      int
-	err              error
+	// cluster has the encoded start of the next cluster, whose time is clusterTicks.
+	cluster      []byte
+	clusterTicks int64
+	// offset is that of the next cluster in the file, and segmentOffset that of the segment's content.
+	offset, segmentOffset int64
+	cuePoints             []elements.CuePoint
+	err                   error
 }
 
 // newAudioFormat returns nil unless the epoch with config has Opus.
@@ -80,52 +83,35 @@ func NewWriter(output io.Writer, config protocol.StreamConfig, start, end time.D
 	}
 	w := &Writer{output: output, firstConfig: config, lastConfig: config, origin: start}
 	if format, _ := newAudioFormat(config); format != nil { // CheckConfig has parsed it
-		w.audio = format.NewGaplessTrack()
+		w.audio = *format.NewGaplessTrack()
 	}
-	return w, w.writeHeader(output, end-start)
+	header, err := w.encodeHeader(end-start, 0)
+	if err == nil {
+		w.offset = int64(len(header))
+		_, err = output.Write(header)
+	}
+	return w, err
 }
 
-// writeHeader writes the same number of bytes for any lastTime.
-func (w *Writer) writeHeader(output io.Writer, lastTime time.Duration) error {
-	config := &w.firstConfig
-	tracks := []elements.TrackEntry{{
-		TrackNumber: videoTrack, TrackUID: videoTrack, TrackType: videoTrack, CodecID: "V_VP8",
-		Video: &elements.Video{PixelWidth: uint64(config.Width), PixelHeight: uint64(config.Height)},
-	}}
-	if w.audio != nil {
-		tracks = append(tracks, elements.TrackEntry{
-			TrackNumber: audioTrack, TrackUID: audioTrack, TrackType: audioTrack, CodecID: "A_OPUS",
-			CodecPrivate: w.audio.EncodeOpusHead(), SeekPreRoll: uint64(opusPreRoll),
-			Audio: &elements.Audio{SamplingFrequency: 48_000, Channels: uint64(config.Audio.ChannelCount)},
-		})
-	}
-	info := elements.Info{
-		TimecodeScale: uint64(time.Millisecond), MuxingApp: "tuvalo", WritingApp: "tuvalo",
-		Duration: float64(convertToTicks(max(lastTime, 0) + isobmff.DefaultFrameDuration)),
-	}
-	return writeElements(output, &struct {
-		Header  elements.EBMLHeader    `ebml:"EBML"`
-		Segment elements.SegmentStream `ebml:"Segment,size=unknown"`
-	}{*elements.DefaultEBMLHeader, elements.SegmentStream{Info: info, Tracks: elements.Tracks{TrackEntry: tracks}}})
+// Fork returns a Writer that continues the file in output, without its cues. It must follow Flush.
+func (w *Writer) Fork(output io.Writer) *Writer {
+	fork := *w
+	fork.output, fork.cluster, fork.cuePoints = output, nil, nil
+	return &fork
 }
 
-// writeElements calls output.Write once.
-func writeElements(output io.Writer, value any) error {
-	var encoded bytes.Buffer
-	if err := ebml.Marshal(value, &encoded); err != nil {
-		return err
-	}
-	_, err := encoded.WriteTo(output)
-	return err
-}
+// GetOffset returns the number of bytes in the file so far.
+func (w *Writer) GetOffset() int64 { return w.offset }
 
 func convertToTicks(fileTime time.Duration) int64 {
 	return fileTime.Round(time.Millisecond).Milliseconds()
 }
 
-// WriteFrame appends a picture or an audio packet of the epoch with config. It omits sound other than Opus.
+// WriteFrame appends a picture or an audio packet of the epoch with config. It omits events, and sound other than Opus.
 func (w *Writer) WriteFrame(config protocol.StreamConfig, frame *protocol.Frame) error {
-	if config != w.lastConfig {
+	if frame.Kind == protocol.EventFrame {
+		return nil
+	} else if config != w.lastConfig {
 		if err := CheckConfig(w.firstConfig, config); err != nil {
 			return err
 		}
@@ -140,7 +126,7 @@ func (w *Writer) WriteFrame(config protocol.StreamConfig, frame *protocol.Frame)
 	case frame.Kind.IsVideo():
 		if hasOpus { // no later packet can be earlier
 			w.audio.AddSilence(fileTime-protocol.MaxTrackSkew, w.addAudioBlock)
-		} else if w.audio != nil {
+		} else if w.firstConfig.Audio.IsOpus() {
 			w.audio.AddSilence(fileTime, w.addAudioBlock)
 		}
 		w.addBlock(videoTrack, fileTime, frame.Payload, frame.Kind == protocol.Keyframe)
@@ -152,31 +138,40 @@ func (w *Writer) addAudioBlock(fileTime time.Duration, packet []byte) {
 	w.addBlock(audioTrack, fileTime, packet, true)
 }
 
-func (w *Writer) addBlock(track uint64, fileTime time.Duration, data []byte, isKeyframe bool) {
-	ticks := convertToTicks(fileTime)
-	elapsed := time.Duration(ticks-int64(w.cluster.Timecode)) * time.Millisecond
-	if track == videoTrack && isKeyframe || elapsed.Abs() > maxClusterDuration || w.clusterSize > maxClusterSize {
+// addBlock encodes by hand, because a relay runs it for every frame of a match before it sends the first byte.
+func (w *Writer) addBlock(track byte, fileTime time.Duration, data []byte, isKeyframe bool) {
+	const trackMarker, keyframeFlag, blockHeaderSize = 0x80, 0x80, 4
+	ticks, isCuePoint := convertToTicks(fileTime), track == videoTrack && isKeyframe
+	elapsed := time.Duration(ticks-w.clusterTicks) * time.Millisecond
+	if isCuePoint || elapsed.Abs() > maxClusterDuration || len(w.cluster) > maxClusterSize {
 		_ = w.Flush() // w.err has the error
-		w.cluster.Timecode = uint64(ticks)
 	}
-	w.clusterSize += len(data)
-	w.cluster.SimpleBlock = append(w.cluster.SimpleBlock, ebml.Block{
-		TrackNumber: track, Timecode: int16(ticks - int64(w.cluster.Timecode)), Keyframe: isKeyframe, Data: [][]byte{slices.Clone(data)},
-	})
+	if isCuePoint {
+		w.cuePoints = append(w.cuePoints, elements.CuePoint{CueTime: uint64(ticks), CueTrackPositions: []elements.CueTrackPosition{
+			{CueTrack: videoTrack, CueClusterPosition: uint64(w.offset - w.segmentOffset)},
+		}})
+	}
+	if len(w.cluster) == 0 {
+		w.clusterTicks = max(ticks, 0)
+		w.cluster = appendElementHeader(appendElementHeader(w.cluster, clusterID, 0), timestampID, 8)
+		w.cluster = binary.BigEndian.AppendUint64(w.cluster, uint64(w.clusterTicks))
+	}
+	var flags byte
+	if isKeyframe {
+		flags = keyframeFlag
+	}
+	w.cluster = binary.BigEndian.AppendUint32(append(w.cluster, simpleBlockID...), shortSizeMarker|uint32(blockHeaderSize+len(data)))
+	w.cluster = binary.BigEndian.AppendUint16(append(w.cluster, trackMarker|track), uint16(ticks-w.clusterTicks))
+	w.cluster = append(append(w.cluster, flags), data...)
 }
 
-// Flush writes the buffered frames, after which the file is complete.
+// Flush ends the cluster and writes it, after which the file is playable.
 func (w *Writer) Flush() error {
-	if w.err == nil && len(w.cluster.SimpleBlock) > 0 {
-		w.err = writeElements(w.output, &struct {
-			Cluster elements.Cluster `ebml:"Cluster"`
-		}{w.cluster})
+	if w.err == nil && len(w.cluster) > 0 {
+		appendElementHeader(w.cluster[:0], clusterID, int64(len(w.cluster)-len(clusterID)-longSizeLength))
+		_, w.err = w.output.Write(w.cluster)
+		w.offset += int64(len(w.cluster))
 	}
-	w.cluster.SimpleBlock, w.clusterSize = nil, 0
+	w.cluster = w.cluster[:0]
 	return w.err
-}
-
-// UpdateDuration writes the header again with the duration of the frames so far. file must be the output.
-func (w *Writer) UpdateDuration(file io.WriterAt) error {
-	return w.writeHeader(io.NewOffsetWriter(file, 0), w.lastTime)
 }

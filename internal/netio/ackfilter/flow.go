@@ -1,5 +1,5 @@
 // Package ackfilter drops superseded TCP acknowledgements at a network device, before TCP spends time on them.
-// journal/acknowledgement-filter.md has the measurements.
+// journal/decisions/acknowledgement-filter.md has the measurements.
 //
 // It passes every packet but those of an armed Flow. Of those it drops only an acknowledgement that advances,
 // carries nothing else, and is certain to be followed by another. So it passes one that

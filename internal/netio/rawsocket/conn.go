@@ -3,7 +3,7 @@
 //
 // An ordinary system call in an otherwise idle process wakes the runtime's sysmon
 // thread, which then polls every 20 µs. That costs a lightly loaded node more than the
-// call itself. See journal/origin-cost.md.
+// call itself. See journal/decisions/origin-cost.md.
 package rawsocket
 
 import (

@@ -3,13 +3,23 @@ package rawsocket_test
 import (
 	"os"
 	"runtime"
-	"slices"
 	"sync/atomic"
 	"testing"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"tuvalo.example/spectator/internal/netio/rawsocket"
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
+
+// transferByte makes the system call trap, a read or a write, without releasing the goroutine's P. After an ordinary
+// system call in a thread that the kernel has preempted, another goroutine could yield any number of times.
+func transferByte(trap, descriptor uintptr) (isDone bool) {
+	var buffer [1]byte
+	_, _, errno := unix.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
+	return errno == 0
+}
 
 // This fails if a release of Go no longer polls the network when a goroutine waits for it.
 // With runtime.Gosched, each read takes thousands of yields.
@@ -20,26 +30,23 @@ func TestYieldLetsAWaitingReaderRun(t *testing.T) {
 	reader, writer, err := os.Pipe()
 	testenv.RequireNoError(t, err)
 	defer writer.Close()
+	defer reader.Close()
+	rawReader, rawWriter := testenv.Must(reader.SyscallConn())(t), testenv.Must(writer.SyscallConn())(t)
 	var readCount atomic.Int64
 	go func() {
-		defer reader.Close()
-		for buffer := make([]byte, 1); ; readCount.Add(1) {
-			if _, err := reader.Read(buffer); err != nil {
-				return
-			}
+		for rawReader.Read(func(descriptor uintptr) bool { return transferByte(unix.SYS_READ, descriptor) }) == nil {
+			readCount.Add(1)
 		}
 	}()
 	const writeCount, maxYieldsPerWrite = 100, 10
-	yieldCounts := make([]int, writeCount)
+	yieldCount := 0
 	for written := range int64(writeCount) {
-		testenv.Must(writer.Write([]byte{0}))(t)
-		for ; readCount.Load() <= written; yieldCounts[written]++ {
+		testenv.RequireNoError(t, rawWriter.Write(func(descriptor uintptr) bool { return transferByte(unix.SYS_WRITE, descriptor) }))
+		for ; readCount.Load() <= written; yieldCount++ {
 			yielder.Yield()
 		}
 	}
-	// A read takes any number of yields if the kernel preempts its thread.
-	slices.Sort(yieldCounts)
-	if p90 := yieldCounts[writeCount*9/10]; p90 > maxYieldsPerWrite {
-		t.Errorf("the p90 of the yields per read is %d; expected at most %d", p90, maxYieldsPerWrite)
+	if yieldCount > writeCount*maxYieldsPerWrite {
+		t.Errorf("%d reads took %d yields; expected at most %d each", writeCount, yieldCount, maxYieldsPerWrite)
 	}
 }

@@ -1,5 +1,5 @@
 // Package tlsrecord seals a server's TLS 1.3 records with AES-128-GCM on VAES, which is two to four times
-// as fast as crypto/tls and needs no copy. See journal/record-sealer.md.
+// as fast as crypto/tls and needs no copy. See journal/decisions/record-sealer.md.
 //
 // crypto/tls performs the handshake and all reads. After StartSealing, a Conn alone has the write key and its
 // sequence number. crypto/tls can still write, as it does with alerts and KeyUpdate messages while it reads, and

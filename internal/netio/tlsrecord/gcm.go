@@ -56,11 +56,7 @@ func (k *gcmKey) appendRecord(output []byte, nonce [12]byte, kind contentType, c
 	body := output[start+copy(output[start:], header[:]):]
 
 	var blocks [3][16]byte
-	copy(blocks[0][:], nonce[:])
-	blocks[0][15] = 1
-	copy(blocks[1][:], header[:])
-	binary.BigEndian.PutUint64(blocks[2][:], 8*headerSize)
-	binary.BigEndian.PutUint64(blocks[2][8:], 8*uint64(innerSize))
+	fillBlocks(&blocks, nonce, header, innerSize)
 
 	source := &body[0] // unused without a whole group
 	if len(content) > 0 {
@@ -81,6 +77,15 @@ func (k *gcmKey) appendRecord(output []byte, nonce [12]byte, kind contentType, c
 		copy(body[groupCount*groupSize:], tail[:])
 	}
 	return output
+}
+
+// fillBlocks sets the argument blocks of the assembly, which must be zero.
+func fillBlocks(blocks *[3][16]byte, nonce [12]byte, header [headerSize]byte, innerSize int) {
+	copy(blocks[0][:], nonce[:])
+	blocks[0][15] = 1
+	copy(blocks[1][:], header[:])
+	binary.BigEndian.PutUint64(blocks[2][:], 8*headerSize)
+	binary.BigEndian.PutUint64(blocks[2][8:], 8*uint64(innerSize))
 }
 
 func encodeHeader(innerSize int) [headerSize]byte {

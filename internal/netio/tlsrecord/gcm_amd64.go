@@ -41,3 +41,8 @@ func sealRecord512(k *gcmKey, blocks *[3][16]byte, output, source *byte, groupCo
 //
 //go:noescape
 func sealRecord256(k *gcmKey, blocks *[3][16]byte, output, source *byte, groupCount, tailSize int, tail *narrowTail)
+
+// openRecord512 is sealRecord512 for decryption. The tag that follows the plaintext is that of the ciphertext.
+//
+//go:noescape
+func openRecord512(k *gcmKey, blocks *[3][16]byte, output, source *byte, groupCount, tailSize int)

@@ -10,3 +10,4 @@ func computePowers(*gcmKey)        { panic(noAssembly) }
 
 func sealRecord512(*gcmKey, *[3][16]byte, *byte, *byte, int, int)              { panic(noAssembly) }
 func sealRecord256(*gcmKey, *[3][16]byte, *byte, *byte, int, int, *narrowTail) { panic(noAssembly) }
+func openRecord512(*gcmKey, *[3][16]byte, *byte, *byte, int, int)              { panic(noAssembly) }

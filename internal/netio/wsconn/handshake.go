@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	neturl "net/url"
 	"slices"
 	"strings"
 
 	"github.com/gobwas/ws"
 
+	"tuvalo.example/spectator/internal/netio/proxy"
 	"tuvalo.example/spectator/internal/netio/rawsocket"
 	"tuvalo.example/spectator/internal/netio/wsframe"
 	"tuvalo.example/spectator/protocol"
@@ -32,7 +34,15 @@ func Dial(ctx context.Context, url string, tlsConfig *tls.Config) (*Conn, error)
 
 // DialSubprotocols is Dial with another offer than protocol.Subprotocol.
 func DialSubprotocols(ctx context.Context, url string, tlsConfig *tls.Config, subprotocols []string) (*Conn, error) {
+	return DialThroughProxy(ctx, nil, url, tlsConfig, subprotocols)
+}
+
+// DialThroughProxy is DialSubprotocols through the proxy at proxyURL, unless that is nil.
+func DialThroughProxy(ctx context.Context, proxyURL *neturl.URL, url string, tlsConfig *tls.Config, subprotocols []string) (*Conn, error) {
 	dialer := ws.Dialer{Protocols: subprotocols, TLSConfig: tlsConfig, NetDial: new(rawsocket.Dialer).DialContext}
+	if proxyURL != nil {
+		dialer.NetDial = proxy.Tunnel{URL: proxyURL, TLS: tlsConfig, DialProxy: dialer.NetDial}.DialContext
+	}
 	stream, buffered, _, err := dialer.Dial(ctx, url)
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", url, err)
@@ -66,10 +76,7 @@ func Upgrade(writer http.ResponseWriter, request *http.Request) (*Conn, error) {
 
 // newConn takes over the input that the handshake left in buffered, which may be nil.
 func newConn(stream net.Conn, buffered *bufio.Reader, side ws.State, queueLimit int) (*Conn, error) {
-	underlying := stream
-	if encrypted, ok := stream.(*tls.Conn); ok {
-		underlying = encrypted.NetConn()
-	}
+	underlying := removeTLS(stream)
 	socket, ok := underlying.(*rawsocket.Conn)
 	if !ok {
 		_ = stream.Close()
@@ -83,4 +90,12 @@ func newConn(stream net.Conn, buffered *bufio.Reader, side ws.State, queueLimit 
 		c.decoder.RetainInput()
 	}
 	return c, nil
+}
+
+// removeTLS returns the connection beneath all TLS layers of stream. An https proxy adds a second one.
+func removeTLS(stream net.Conn) net.Conn {
+	if encrypted, ok := stream.(*tls.Conn); ok {
+		return removeTLS(encrypted.NetConn())
+	}
+	return stream
 }

@@ -16,7 +16,7 @@ import (
 
 // Loop reads and writes many connections in passes. Each pass visits the connections
 // that have input or output, with one read and one write for a typical visit. See
-// journal/origin-cost.md.
+// journal/decisions/origin-cost.md.
 type Loop struct {
 	poller   *rawsocket.Poller // level-triggered
 	notifier *rawsocket.Notifier

@@ -18,7 +18,7 @@ const (
 
 	// passReadBudget bytes are divided among the members of a pass, within the two bounds.
 	// A backlog must not make a pass long: heartbeats leave only during visits, and an
-	// encoder that hears nothing moves to another origin and resends.
+	// encoder that receives nothing moves to another origin and resends.
 	passReadBudget = 8 << 20
 	minReadBudget  = 4 << 10
 	maxReadBudget  = 64 << 10

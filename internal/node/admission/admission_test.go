@@ -25,8 +25,8 @@ func TestEntryIsRefusedAfterMaxWaitOrAtOnceBeyondMaxLength(t *testing.T) {
 		q.turns <- struct{}{}
 		for _, expected := range []time.Duration{time.Second, 0} {
 			go func() {
-				if ok := q.WaitForTurn(); ok || time.Since(start) != expected {
-					t.Errorf("WaitForTurn = %v after %v, expected false after %v", ok, time.Since(start), expected)
+				if ok := q.Acquire(); ok || time.Since(start) != expected {
+					t.Errorf("Acquire = %v after %v, expected false after %v", ok, time.Since(start), expected)
 				}
 			}()
 			synctest.Wait()
@@ -34,7 +34,7 @@ func TestEntryIsRefusedAfterMaxWaitOrAtOnceBeyondMaxLength(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		<-q.turns
 		q.callerCount.Add(-1)
-		if !q.WaitForTurn() || !q.IsIdle() {
+		if !q.Acquire() || !q.IsIdle() {
 			t.Errorf("the queue did not recover: %d callers", q.callerCount.Load())
 		}
 	})
@@ -44,7 +44,7 @@ func TestTurnsPauseOnlyWhileRunningWorkIsDelayed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for delay, expected := range map[time.Duration]time.Duration{0: 0, time.Second / 4: 0, time.Second / 2: nominalPause / 8, time.Second: nominalPause, time.Minute: maxPause} {
 			work, start := RunningWork{GetDelay: func() time.Duration { return delay }, MaxDelay: time.Second}, time.Now()
-			if NewQueue(Config{TurnCount: 1, MaxWait: time.Second, RunningWork: work}).WaitForTurn(); time.Since(start) != expected {
+			if NewQueue(Config{TurnCount: 1, MaxWait: time.Second, RunningWork: work}).Acquire(); time.Since(start) != expected {
 				t.Errorf("pause at a delay of %v = %v, expected %v", delay, time.Since(start), expected)
 			}
 		}

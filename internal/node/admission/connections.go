@@ -6,7 +6,7 @@ import (
 	"sync"
 )
 
-// ConnectionSet bounds the connections whose clients are not admitted yet. It makes room by
+// ConnectionSet bounds the connections whose clients are not admitted yet. It makes space by
 // closing the one that has been idle longest, so silent clients cannot keep others out. Its
 // zero value is empty, and it is safe for concurrent use.
 type ConnectionSet struct {

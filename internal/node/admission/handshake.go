@@ -27,7 +27,7 @@ func (q *Queue) WrapTLS(config *tls.Config, onReset func()) *tls.Config {
 		if slices.Contains(hello.SupportedProtos, protocol.PriorityALPN) {
 			queue = priorityQueue
 		}
-		if !queue.WaitForTurn() {
+		if !queue.Acquire() {
 			onReset()
 			// Otherwise crypto/tls would send a misleading "internal error" alert.
 			return nil, errors.Join(ErrReset, hello.Conn.(lingerSetter).SetLinger(0), hello.Conn.Close())

@@ -1,6 +1,6 @@
 // Package admission keeps the clients of a public listener from starving a node's running work.
 // Each kind of their work waits in its own Queue, and their connections are bounded by a
-// ConnectionSet. See journal/admission-queue.md.
+// ConnectionSet. See journal/decisions/admission-queue.md.
 package admission
 
 import (
@@ -40,7 +40,7 @@ type Queue struct {
 	config Config
 	// turns has an element for each turn in progress. The runtime wakes blocked senders in arrival order.
 	turns chan struct{}
-	// callerCount counts the calls of WaitForTurn in progress. lastWait is that of the latest turn, in nanoseconds.
+	// callerCount counts the calls of Acquire in progress. lastWait is that of the latest turn, in nanoseconds.
 	callerCount, lastWait atomic.Int64
 }
 
@@ -49,9 +49,9 @@ func NewQueue(config Config) *Queue {
 	return &Queue{config: config, turns: make(chan struct{}, config.TurnCount)}
 }
 
-// WaitForTurn returns true when the caller may use the CPU, or false if it must refuse its
+// Acquire returns true when the caller may use the CPU, or false if it must refuse its
 // client. The caller's work holds no resource of the queue, so it may block.
-func (q *Queue) WaitForTurn() bool {
+func (q *Queue) Acquire() bool {
 	callerCount, start := q.callerCount.Add(1), time.Now()
 	defer q.callerCount.Add(-1)
 	if int(callerCount)-q.config.TurnCount > q.config.MaxLength {

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// journal/stalling-hosts.md has the measurements behind these values.
+// journal/decisions/stalling-hosts.md has the measurements behind these values.
 const (
 	hostSampleInterval = 250 * time.Millisecond
 	// A host stalls if it has withheld HostMonitor.StallingShare in the mean of hostSampleCount samples. The

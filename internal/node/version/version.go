@@ -1,19 +1,31 @@
 // Package version identifies the build.
 package version
 
-import "runtime/debug"
+import (
+	_ "embed"
+	"runtime/debug"
+	"strings"
+)
 
-// release is set by scripts/release.sh through the linker.
+// release is the only source of the version number. The scripts read the same file.
+//
+//go:embed release.txt
 var release string
 
-// String returns the release name, or else the module version that the go command
-// derived from version control.
-func String() string {
-	if release != "" {
-		return release
+// String returns the version number of this source tree.
+func String() string { return strings.TrimSpace(release) }
+
+// GetCommit returns the abbreviated commit of the build, or "unknown" for one without version control.
+func GetCommit() string {
+	commit, suffix := "unknown", ""
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				commit = setting.Value[:min(len(setting.Value), 8)]
+			} else if setting.Key == "vcs.modified" && setting.Value == "true" {
+				suffix = "-dirty"
+			}
+		}
 	}
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
+	return commit + suffix
 }

@@ -32,6 +32,8 @@ type Record struct {
 	cluster.MatchRecord
 	// EndUptime is the coordinators' uptime at the end of the match.
 	EndUptime time.Duration `json:"end_uptime_ns,omitempty"`
+	// OwnershipID identifies the etcd that has counted EndUptime. It has only letters and digits, and is empty in an earlier format.
+	OwnershipID string `json:"ownership_id,omitempty"`
 }
 
 // Bucket is safe for concurrent use.

@@ -36,10 +36,12 @@ func TestNamesKeepAnyKeyWithinItsDirectory(t *testing.T) {
 		key, directory := cluster.MatchKey(id+suffix), NewDirectory()
 		match := newRecord(directory, key, firstEnd)
 		match.KeepVersion = rapid.Uint32().Draw(t, "keep_version")
+		match.OwnershipID = rapid.SampledFrom([]string{"", "ABCDEFG234"}).Draw(t, "ownership_id")
 		recordName, endName := formatRecordName(&match), formatEndName(&match)
 		end, isValid := parseEndName(directory, endName)
 		if parseRecordName(directory, recordName) != key || strings.Count(recordName+endName, "/") != 4 || !isValid ||
-			end.Key != key || end.IsKept != match.IsKept() || !end.EndedAt.Equal(firstEnd) || end.Uptime != time.Hour {
+			end.Key != key || end.IsKept != match.IsKept() || !end.EndedAt.Equal(firstEnd) || end.Uptime != time.Hour ||
+			end.OwnershipID != match.OwnershipID {
 			t.Fatalf("key %q has the names %q and %q, and the entry %+v", key, recordName, endName, end)
 		}
 	})

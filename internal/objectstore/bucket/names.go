@@ -25,7 +25,9 @@ const (
 	separator = "!"
 	// afterSeparator lies between separator and the characters of an ID.
 	afterSeparator = "*"
-	randomLength   = 16
+	// ownershipSeparator precedes the optional Record.OwnershipID in the name of an end.
+	ownershipSeparator = "-"
+	randomLength       = 16
 )
 
 var (
@@ -121,6 +123,8 @@ type End struct {
 	IsKept  bool
 	// Uptime is Record.EndUptime, rounded down to seconds.
 	Uptime time.Duration
+	// OwnershipID is that of the Record.
+	OwnershipID string
 }
 
 func formatEndPrefix(directory string, key cluster.MatchKey, endedAt time.Time) string {
@@ -129,7 +133,11 @@ func formatEndPrefix(directory string, key cluster.MatchKey, endedAt time.Time) 
 
 func formatEndName(match *Record) string {
 	prefix := formatEndPrefix(match.Object.Directory, match.Key(), match.EndedAt)
-	return fmt.Sprintf("%s%08x%s%x", prefix, match.KeepVersion, separator, uint64(max(match.EndUptime, 0)/time.Second))
+	name := fmt.Sprintf("%s%08x%s%x", prefix, match.KeepVersion, separator, uint64(max(match.EndUptime, 0)/time.Second))
+	if match.OwnershipID != "" {
+		name += ownershipSeparator + match.OwnershipID
+	}
+	return name
 }
 
 func parseEndName(directory, name string) (end End, isValid bool) {
@@ -139,7 +147,8 @@ func parseEndName(directory, name string) (end End, isValid bool) {
 	}
 	endedAt, id, timeError := cluster.ParseEndCursor(fields[0])
 	keepVersion, keepError := strconv.ParseUint(fields[2], 16, 32)
-	seconds, uptimeError := strconv.ParseUint(fields[3], 16, 32)
-	end = End{fields[0], parseKey(id, fields[1]), endedAt, keepVersion%2 == 1, time.Duration(seconds) * time.Second}
+	uptimeField, ownershipID, _ := strings.Cut(fields[3], ownershipSeparator)
+	seconds, uptimeError := strconv.ParseUint(uptimeField, 16, 32)
+	end = End{fields[0], parseKey(id, fields[1]), endedAt, keepVersion%2 == 1, time.Duration(seconds) * time.Second, ownershipID}
 	return end, cmp.Or(timeError, keepError, uptimeError) == nil
 }

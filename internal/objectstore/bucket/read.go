@@ -69,7 +69,7 @@ func (b *Bucket) readRecord(ctx context.Context, directory string, key cluster.M
 	encoded, err := b.records.Get(ctx, name, otter.LoaderFunc[string, []byte](func(ctx context.Context, name string) ([]byte, error) {
 		return b.Client.ReadObject(ctx, name, maxRecordSize)
 	}))
-	if errors.Is(err, objectstore.ErrNotFound) { // a full bucket deletes it before it has room for the tombstone
+	if errors.Is(err, objectstore.ErrNotFound) { // a full bucket deletes it before it has space for the tombstone
 		return nil, nil
 	} else if err != nil {
 		return nil, err
@@ -139,17 +139,33 @@ func (b *Bucket) FindTruncatedIDs(ctx context.Context, alias string) (ids []stri
 			ids = append(ids, entry.OriginalID)
 		}
 	}
-	// An upload from before that index has no entry in it. Only such an alias, or an unknown one, costs this scan.
-	for index := 0; index < len(directories) && len(ids) == 0 && err == nil; index++ {
+	if len(ids) > 0 || err != nil {
+		return ids, err
+	}
+	aliases, err := b.ScanAliases(ctx, alias[:cluster.AliasStemLength]) // only for an alias without an entry, or an unknown one
+	if index := slices.IndexFunc(aliases, func(entry Alias) bool { return entry.ID == alias }); index >= 0 {
+		return []string{aliases[index].OriginalID}, nil
+	}
+	return nil, err
+}
+
+// ScanAliases returns the aliases of the IDs that extend stem, which must have cluster.AliasStemLength characters. It derives
+// them from the names of all those IDs' records, because an upload from before the index of aliases has no entry in it.
+func (b *Bucket) ScanAliases(ctx context.Context, stem string) (aliases []Alias, err error) {
+	if protocol.ValidateMatchID(stem) != nil {
+		return nil, nil
+	}
+	directories, err := b.ListDirectories(ctx)
+	for index := 0; index < len(directories) && err == nil; index++ {
 		var names []string
-		names, _, err = b.Client.ListNames(ctx, directories[index]+recordPrefix+alias[:cluster.AliasStemLength], "", math.MaxInt)
+		names, _, err = b.Client.ListNames(ctx, directories[index]+recordPrefix+stem, "", math.MaxInt)
 		for _, name := range names {
-			if key := parseRecordName(directories[index], name); key.FormatAlias() == alias && key.Name() != alias[:cluster.AliasStemLength] {
-				return []string{key.Name()}, nil
+			if key := parseRecordName(directories[index], name); len(key.Name()) > len(stem) {
+				aliases = append(aliases, Alias{ID: key.FormatAlias(), OriginalID: key.Name()})
 			}
 		}
 	}
-	return ids, err
+	return aliases, err
 }
 
 // ListEnds is ListIDs for the entries whose cursors follow after, the newest first. It returns the latest of each key.

@@ -76,7 +76,7 @@ func (b *Bucket) DeleteMatch(ctx context.Context, key cluster.MatchKey, endedAt 
 	for _, directory := range b.listOwned() {
 		name := formatKeyPrefix(directory, tombstonePrefix, key)
 		err := b.Client.PutObject(ctx, name, nil)
-		if err != nil && b.deleteObjects(ctx, directory, key, endedAt) == nil { // a full bucket may have room now
+		if err != nil && b.deleteObjects(ctx, directory, key, endedAt) == nil { // a full bucket may have space now
 			err = b.Client.PutObject(ctx, name, nil)
 		}
 		if err != nil {

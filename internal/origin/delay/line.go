@@ -65,7 +65,7 @@ func (l *Line) AddReplicaSet(set cluster.ReplicaSet) {
 	}
 }
 
-// Reserve returns a CodeOverloaded error if the budget has no room for a stream with config.
+// Reserve returns a CodeOverloaded error if the budget has no capacity for a stream with config.
 func (l *Line) Reserve(config *protocol.StreamConfig) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -1,6 +1,6 @@
 // Package delay applies a match's spectator delay on an origin. Each origin of the match releases every frame to its
 // subscribers, from the publisher or else from the archive, so the loss of one origin needs no refill.
-// All times are monotonic. See journal/spectator-delay.md.
+// All times are monotonic. See journal/decisions/spectator-delay.md.
 package delay
 
 import (

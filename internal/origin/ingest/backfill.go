@@ -45,7 +45,7 @@ func (m *Match) newReceipt(now time.Duration, encoder *Encoder) protocol.Receipt
 		}
 	}
 	if encoder.active {
-		if missing, hasRoom := encoder.peer.FindMissing(); hasRoom {
+		if missing, hasCapacity := encoder.peer.FindMissing(); hasCapacity {
 			receipt.MissingFirst, receipt.MissingLast = missing.First, missing.Last
 		}
 	}

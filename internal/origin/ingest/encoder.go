@@ -25,12 +25,12 @@ type Encoder struct {
 	live, backfill frameReader
 	bitrate        *feedback.BitrateController
 
-	activationCount    uint32
-	byteCount          uint64
-	heardAt, receiptAt time.Duration
-	sentState          protocol.SourceState
-	sentStatus         protocol.OriginStatus
-	sentReceipt        protocol.Receipt
+	activationCount           uint32
+	byteCount                 uint64
+	lastReceivedAt, receiptAt time.Duration
+	sentState                 protocol.SourceState
+	sentStatus                protocol.OriginStatus
+	sentReceipt               protocol.Receipt
 }
 
 // frameReader follows the live frames, or the backfill, since Activate. Both may start in mid-GOP.

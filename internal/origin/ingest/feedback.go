@@ -33,7 +33,7 @@ func (m *Match) GetEncoderStatus(now time.Duration) protocol.EncoderStatus {
 
 // isPublishing reports whether the encoder excludes a replacement. One that has sent End has no frames to send.
 func (m *Match) isPublishing(now time.Duration) bool {
-	return m.encoder != nil && now < m.encoder.heardAt+encoderTimeout && (m.encoder.ending || !m.IsSilent(now))
+	return m.encoder != nil && now < m.encoder.lastReceivedAt+encoderTimeout && (m.encoder.ending || !m.IsSilent(now))
 }
 
 // HasEncoder reports whether an encoder is connected, as active or as standby.

@@ -45,8 +45,8 @@ type Peer interface {
 	// SaveFrame takes ownership of frame, and later sends Saved.
 	SaveFrame(frame *protocol.Frame)
 	// FindMissing returns the first range of sequences that SaveFrame has not taken, or zero if
-	// nothing is saved. hasRoom says whether it would take them now.
-	FindMissing() (missing record.Range, hasRoom bool)
+	// nothing is saved. hasCapacity says whether it would take them now.
+	FindMissing() (missing record.Range, hasCapacity bool)
 	// AbandonFrames makes a gap of the missing frames up to the sequence through.
 	AbandonFrames(through uint32)
 	// FinishMatch makes the end durable, ends the stream and echoes end.
@@ -112,7 +112,7 @@ func (m *Match) Connect(now time.Duration, peer Peer, assignment cluster.Assignm
 		return nil, err
 	}
 	m.refuseEncoder(protocol.Errorf(protocol.CodeUnavailable, "a newer connection presented the same grant"))
-	encoder := &Encoder{peer: peer, assignment: assignment, config: publish.Config, usesBackfill: publish.Backfill, connectedAt: now, heardAt: now}
+	encoder := &Encoder{peer: peer, assignment: assignment, config: publish.Config, usesBackfill: publish.Backfill, connectedAt: now, lastReceivedAt: now}
 	encoder.checks, encoder.sentState = m.checks, m.getOriginState(peer.CheckArchive())
 	m.encoder, m.connectedEpoch = encoder, assignment.Epoch
 	liveConfig := publish.Config
@@ -154,7 +154,7 @@ func (m *Match) HandleMessage(now time.Duration, encoder *Encoder, message proto
 	if encoder != m.encoder {
 		return protocol.Errorf(protocol.CodeUnavailable, "the connection was replaced")
 	}
-	encoder.heardAt = now
+	encoder.lastReceivedAt = now
 	switch message := message.(type) {
 	case *protocol.Chunk:
 		m.stallsAt = now + protocol.StallTimeout

@@ -203,7 +203,7 @@ func TestResentFrameMustEqualTheOriginal(t *testing.T) {
 	}
 }
 
-// The standby hears relay "silent" for 10 s, and takes over at 30 s.
+// The standby is in contact with relay "silent" for 10 s, and takes over at 30 s.
 func TestStandbyRemembersTheViewersOfASilentRelay(t *testing.T) {
 	for _, test := range []struct {
 		name           string

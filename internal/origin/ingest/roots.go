@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// rootReportTimeout is the age at which a relay no longer counts as heard. Relays report twice a second.
+	// rootReportTimeout is the age at which a relay no longer counts as reporting. Relays report twice a second.
 	rootReportTimeout = 800 * time.Millisecond
 	// backlogPeriod follows a silence of rootReportTimeout. A report that arrives in it
 	// may have waited in a socket buffer for the whole partition or suspension.
@@ -23,10 +23,10 @@ type rootReport struct {
 	isIdle       bool
 }
 
-func (r rootReport) isHeard(now time.Duration) bool { return now < r.receivedAt+rootReportTimeout }
+func (r rootReport) isReporting(now time.Duration) bool { return now < r.receivedAt+rootReportTimeout }
 
 func (r rootReport) isCurrent(now time.Duration) bool {
-	return r.isHeard(now) && r.receivedAt >= r.backlogUntil
+	return r.isReporting(now) && r.receivedAt >= r.backlogUntil
 }
 
 // rootReports holds the latest report of each relay connection, by subscriber ID.
@@ -35,7 +35,7 @@ type rootReports map[uint64]rootReport
 
 func (r rootReports) addReport(now time.Duration, subscriberID uint64, report *protocol.Report) {
 	root, isKnown := r[subscriberID]
-	if isKnown && !root.isHeard(now) {
+	if isKnown && !root.isReporting(now) {
 		root.backlogUntil = now + backlogPeriod
 	}
 	root.receivedAt, root.newest, root.isIdle = now, report.Newest, report.Idle
@@ -68,7 +68,7 @@ func (r rootReports) summarizeReports(now time.Duration) protocol.OriginStatus {
 	for id, root := range r {
 		if now >= root.receivedAt+rootRetention {
 			delete(r, id)
-		} else if root.isHeard(now) {
+		} else if root.isReporting(now) {
 			hasRoots, allIdle = true, allIdle && root.isIdle
 			if root.newest.Compare(newest) > 0 {
 				newest = root.newest

@@ -9,7 +9,7 @@ import (
 	"tuvalo.example/spectator/internal/node/clock"
 )
 
-// journal/slow-saving.md explains these constants.
+// journal/decisions/slow-saving.md explains these constants.
 const (
 	// maxLag is the age of the oldest unanswered frame from which a link is behind. It is below
 	// maxReleasedAge, which bounds that age on a node that the other two outrun.

@@ -69,13 +69,13 @@ type link struct {
 	backlogLimiter *rate.Limiter
 
 	// The remaining fields are guarded by replicator.mutex.
-	replicas      map[*replica]struct{}
-	failure       error                   // nil while connected
-	disconnect    context.CancelCauseFunc // ends the current connection
-	address       string                  // the InternalURL of the current connection
-	process, disk string                  // of the current connection
-	stall         string                  // of the latest receipt
-	heardAt       time.Duration
+	replicas       map[*replica]struct{}
+	failure        error                   // nil while connected
+	disconnect     context.CancelCauseFunc // ends the current connection
+	address        string                  // the InternalURL of the current connection
+	process, disk  string                  // of the current connection
+	stall          string                  // of the latest receipt
+	lastReceivedAt time.Duration
 	// unansweredTime is how long records were in flight without a verdict. It counts calls of maintain, and so no pause of this process.
 	unansweredTime time.Duration
 	lag            lagMonitor
@@ -89,7 +89,7 @@ type link struct {
 }
 
 func (l *link) checkHealth(now time.Duration) error {
-	if l.failure == nil && now-l.heardAt > quorumSilence {
+	if l.failure == nil && now-l.lastReceivedAt > quorumSilence {
 		return errSilent
 	}
 	if l.failure == nil && l.stall != "" {
@@ -117,7 +117,7 @@ func (l *link) maintain(now time.Duration, address string, isMember bool) {
 		l.disconnect(errNotMember)
 	case address != l.address:
 		l.disconnect(errMoved)
-	case now-l.heardAt > silenceTimeout:
+	case now-l.lastReceivedAt > silenceTimeout:
 		l.disconnect(errSilent)
 	case len(l.inFlight) == 0 || l.stall != "":
 		l.unansweredTime = 0
@@ -225,7 +225,7 @@ func (l *link) readReceipts(connection io.Reader, onFirstReceipt func(*nodeapi.R
 func (l *link) handleConnect(disconnect context.CancelCauseFunc, first *nodeapi.Receipt) {
 	l.replicator.mutex.Lock()
 	defer l.replicator.mutex.Unlock()
-	l.failure, l.disconnect, l.heardAt, l.unansweredTime = nil, disconnect, clock.Now(), 0
+	l.failure, l.disconnect, l.lastReceivedAt, l.unansweredTime = nil, disconnect, clock.Now(), 0
 	l.process, l.disk = first.Process, first.Disk
 	for target := range l.replicas {
 		target.sendStart()
@@ -252,7 +252,7 @@ func (l *link) handleVerdicts(receipt *nodeapi.Receipt) error {
 	if len(verdicts) > len(l.inFlight) {
 		return fmt.Errorf("received %d verdicts for %d records", len(verdicts), len(l.inFlight))
 	}
-	l.heardAt, l.stall = clock.Now(), receipt.Stall
+	l.lastReceivedAt, l.stall = clock.Now(), receipt.Stall
 	if len(receipt.Ledgers) > 0 {
 		for _, target := range slices.Collect(maps.Keys(l.replicas)) { // a merge replaces replicas
 			if ledgers, hasChanged := receipt.Ledgers[target.writer.assignment.Key()]; hasChanged {
@@ -263,7 +263,7 @@ func (l *link) handleVerdicts(receipt *nodeapi.Receipt) error {
 	for index, verdict := range verdicts {
 		l.unansweredTime = 0
 		l.lag.answeredBytes += l.inFlight[index].entry.getMemorySize()
-		l.inFlight[index].replica.handleVerdict(l.heardAt, l.inFlight[index].entry, verdict, receipt.States[index])
+		l.inFlight[index].replica.handleVerdict(l.lastReceivedAt, l.inFlight[index].entry, verdict, receipt.States[index])
 	}
 	clear(l.inFlight[:len(verdicts)])
 	l.inFlight = l.inFlight[len(verdicts):]

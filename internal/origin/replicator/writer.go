@@ -117,7 +117,7 @@ func (w *Writer) Append(frame *protocol.Frame) {
 }
 
 // Insert takes ownership of the payload of frame and never blocks. It takes frames in any
-// order, and ignores duplicates. A frame for which there is no room remains missing.
+// order, and ignores duplicates. A frame for which there is no capacity remains missing.
 func (w *Writer) Insert(frame *protocol.Frame) {
 	added := newEntry(record.Record{
 		Type: record.TypeFrame, Match: w.assignment.Key(), Frame: *frame, ReceivedAt: time.Now().UnixMicro(),
@@ -147,9 +147,9 @@ func (w *Writer) Abandon(through uint32) {
 	}
 }
 
-// FindMissing returns the first range of sequences that Insert has not taken. hasRoom is false
+// FindMissing returns the first range of sequences that Insert has not taken. hasCapacity is false
 // while the archive is behind, so that a backlog stays in the publisher's memory.
-func (w *Writer) FindMissing() (missing record.Range, hasRoom bool) {
+func (w *Writer) FindMissing() (missing record.Range, hasCapacity bool) {
 	w.replicator.mutex.Lock()
 	defer w.replicator.mutex.Unlock()
 	now := clock.Now()

@@ -152,7 +152,7 @@ func TestStartIsRepeatedOnlyWhileTheWriterLacksVoters(t *testing.T) {
 	w.castVotes("a", "b", "c")
 	restarted := w.replicator.links["c"]
 	for _, expectedCount := range []int{0, 1} {
-		if restarted.maintain(w.replicator.links["a"].heardAt, "", true); len(restarted.queue) != expectedCount {
+		if restarted.maintain(w.replicator.links["a"].lastReceivedAt, "", true); len(restarted.queue) != expectedCount {
 			t.Errorf("the restarted node's queue has %d entries; expected %d", len(restarted.queue), expectedCount)
 		}
 		w.replicator.links["b"].handleDisconnect(errSilent)

@@ -17,7 +17,7 @@ const (
 	readCostFactor = 2
 )
 
-// runDownload calls serve, unless the cache has no room for the batches of another download.
+// runDownload calls serve, unless the cache has no space for the batches of another download.
 func (s *Service) runDownload(serve func() error) error {
 	count := s.downloadCount.Add(1)
 	defer s.downloadCount.Add(-1)

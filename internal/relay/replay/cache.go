@@ -127,7 +127,7 @@ func (c *cache) finishLoad(entry *cacheEntry, value cacheValue, err error) {
 	}
 }
 
-// addBytes evicts unused entries to make room for size bytes in use. It requires the mutex.
+// addBytes evicts unused entries to make space for size bytes in use. It requires the mutex.
 func (c *cache) addBytes(size int64) error {
 	if c.inUseBytes+size > c.budgetBytes {
 		return protocol.Errorf(protocol.CodeOverloaded,

@@ -20,7 +20,10 @@ import (
 )
 
 // selectSegments returns the segments that a file of the requested range needs.
-func (l *listing) selectSegments(requested interval) ([]protocol.Segment, error) {
+// checkConfig returns an error unless the file of an epoch with first can hold one with config.
+func (l *listing) selectSegments(
+	requested interval, checkConfig func(first, config protocol.StreamConfig) error,
+) ([]protocol.Segment, error) {
 	segments := l.index.Segments
 	end := slices.IndexFunc(segments, func(segment protocol.Segment) bool {
 		return !segment.Lost && segment.Start.Duration() > requested.to
@@ -48,7 +51,7 @@ func (l *listing) selectSegments(requested interval) ([]protocol.Segment, error)
 			return nil, l.plan.checkLoss(protocol.FrameID{Epoch: segment.Epoch, Sequence: segment.First - 1})
 		}
 		first, config := l.plan.getConfig(segments[0].Epoch), l.plan.getConfig(segment.Epoch)
-		if err := cmp.Or(checkSameCodec(first.Codec, config), media.CheckSameDisplay(first, config)); err != nil {
+		if err := cmp.Or(checkSameCodec(first.Codec, config), checkConfig(first, config)); err != nil {
 			return nil, err
 		}
 	}
@@ -131,21 +134,26 @@ func (e *exchange) getConfirmedSnapshot(requested interval) (*snapshot, error) {
 	return view, err
 }
 
+// selectFile returns the segments of the requested file, if the URL token permits them. See selectSegments for checkConfig.
+func (e *exchange) selectFile(
+	checkConfig func(first, config protocol.StreamConfig) error,
+) (view *snapshot, requested interval, segments []protocol.Segment, err error) {
+	if requested, err = parseInterval(e.request.URL.Query()); err == nil {
+		view, err = e.getMovieSnapshot(requested)
+	}
+	if err == nil {
+		segments, err = view.selectSegments(requested, checkConfig)
+	}
+	if err == nil {
+		err = e.checkAccess(view, getLastFrame(segments))
+	}
+	return view, requested, segments, err
+}
+
 func (e *exchange) serveMovie() error {
 	ctx, s := e.request.Context(), e.service
-	requested, err := parseInterval(e.request.URL.Query())
+	view, requested, segments, err := e.selectFile(media.CheckSameDisplay)
 	if err != nil {
-		return err
-	}
-	view, err := e.getMovieSnapshot(requested)
-	if err != nil {
-		return err
-	}
-	segments, err := view.selectSegments(requested)
-	if err != nil {
-		return err
-	}
-	if err := e.checkAccess(view, getLastFrame(segments)); err != nil {
 		return err
 	}
 	if codec.FindName(view.plan.getConfig(segments[0].Epoch).Codec) == codec.VP8 {
@@ -164,11 +172,8 @@ func (e *exchange) serveMovie() error {
 	if err := view.checkGrowingTracks(segments); err != nil && !isWhole {
 		return err
 	}
-	digest, format := xxhash.New(), e.chooseMovieFormat(view.listing, isWhole)
-	for _, segment := range segments {
-		_, _ = digest.WriteString(segment.Name) // a hash never fails
-	}
-	name := fmt.Sprintf("%x-%x-%x-%d.mp4", digest.Sum64(), int64(requested.from), int64(requested.to), format)
+	format := e.chooseMovieFormat(view.listing, isWhole)
+	name := fmt.Sprintf("%s-%d.mp4", formatFileID(segments, requested), format)
 	layout, release, err := acquireCached(ctx, s.cache, cacheKey{e.key, name}, func() (*movie, error) {
 		return s.layOutMovie(view.plan, segments, requested, format)
 	})
@@ -179,18 +184,32 @@ func (e *exchange) serveMovie() error {
 	e.setImmutableHeaders(name + packagingVersion)
 	e.setCacheLifetime(view.index.Complete || view.findSegmentAfter(view.settled, requested.to) >= 0)
 	setFileName(e.writer, e.match+media.MP4Extension)
-	// For several ranges, http.ServeContent would read in a goroutine that outlives it.
-	// RFC 9110 lets a server ignore them.
-	if strings.Contains(e.request.Header.Get("Range"), ",") || e.mayResumeOtherLayout(view.plan, format) {
-		e.request.Header.Del("Range")
-	}
 	reader := &movieReader{movie: layout, ctx: ctx, source: e.recording, plan: view.plan}
 	defer reader.releaseBatch()
-	http.ServeContent(e.writer, e.request, "", time.Time{}, io.NewSectionReader(reader, 0, layout.size))
+	e.serveRange(reader, layout.size, e.mayResumeOtherLayout(view.plan, format))
 	if reader.err != nil {
 		s.abortResponse(ctx, e.match, reader.err)
 	}
 	return nil
+}
+
+// formatFileID identifies the frames of a file.
+func formatFileID(segments []protocol.Segment, requested interval) string {
+	digest := xxhash.New()
+	for _, segment := range segments {
+		_, _ = digest.WriteString(segment.Name) // a hash never fails
+	}
+	return fmt.Sprintf("%x-%x-%x", digest.Sum64(), int64(requested.from), int64(requested.to))
+}
+
+// serveRange answers with one range of file or all of it, which it reads in order.
+func (e *exchange) serveRange(file io.ReaderAt, size int64, ignoresRange bool) {
+	// For several ranges, http.ServeContent would read in a goroutine that outlives it.
+	// RFC 9110 lets a server ignore them.
+	if ignoresRange || strings.Contains(e.request.Header.Get("Range"), ",") {
+		e.request.Header.Del("Range")
+	}
+	http.ServeContent(e.writer, e.request, "", time.Time{}, io.NewSectionReader(file, 0, size))
 }
 
 // checkGrowingTracks returns an error if a later epoch adds audio, which the header of a growing file cannot declare.

@@ -144,7 +144,7 @@ func (s *Service) serveRequest(w http.ResponseWriter, request *http.Request) err
 	case "recording":
 		return s.runDownload(func() error { return e.serveStream(e.writeFile) })
 	case "recording.webm":
-		return s.runDownload(func() error { return e.serveStream(e.writeWebM) })
+		return s.runDownload(e.serveWebM)
 	case "recording.mp4":
 		return s.runDownload(e.serveMovie)
 	}

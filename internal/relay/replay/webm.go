@@ -10,7 +10,7 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// webMWriter is the fileSink for recording.webm.
+// webMWriter is the fileSink for the recording.webm of an unfinished match.
 type webMWriter struct {
 	output io.Writer
 	// end is the timestamp of the last frame.

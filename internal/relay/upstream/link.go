@@ -19,7 +19,7 @@ type link struct {
 	assembler protocol.Assembler
 	chunkAt   time.Duration
 	state     protocol.SourceState
-	// noEncoderAt is when an origin last answered that it hears no new frames.
+	// noEncoderAt is when an origin last answered that it receives no new frames.
 	noEncoderAt time.Duration
 	baseline    utilization.Baseline
 	finished    bool

@@ -8,8 +8,13 @@ import (
 	"tuvalo.example/spectator/internal/cluster"
 )
 
-// originCheckInterval replaces rootLookupInterval on the many relays that need the origins only if their parents fail.
-const originCheckInterval = time.Minute
+const (
+	// originCheckInterval replaces rootLookupInterval on the many relays that need the origins only if their parents fail.
+	originCheckInterval = time.Minute
+	// earlyReplacementPeriod covers the time from an origin's failure until the membership shows it. The encoder gets
+	// a replacement before that, so the relay judges by its own connections meanwhile.
+	earlyReplacementPeriod = 5 * time.Second
+)
 
 // AddOrigins adds the origins that the epoch has gained, so an older assignment changes nothing.
 // route is assignment, signed. Parents learn the added origins from it.
@@ -29,16 +34,29 @@ func (u *Upstream) AddOrigins(now time.Duration, assignment cluster.Assignment, 
 // expectsAddedOrigin reports whether it is time to ask if the match has got a replacement for an unavailable origin.
 // The relay then subscribes to it before the encoder needs it.
 func (u *Upstream) expectsAddedOrigin(now time.Duration) bool {
-	if u.view == nil || !u.usesOrigins && now < u.originCheckAt || now < u.lookedUpAt+rootLookupInterval {
+	if u.view == nil || !u.usesOrigins && now < u.originCheckAt {
 		return false
 	}
-	u.originCheckAt = now + originCheckInterval
-	availableCount := 0
+	availableCount, respondingCount := 0, 0
 	for _, id := range u.assignment.Origins {
 		if u.view.Nodes[id].IsAvailable() {
 			availableCount++
+			if l := u.findLink(id); l == nil || !l.hasFailed() {
+				respondingCount++
+			}
 		}
 	}
+	if respondingCount >= cluster.OriginCount {
+		u.originsRespondedAt = now
+	}
+	interval := rootLookupInterval
+	if u.usesOrigins && respondingCount < availableCount && now < u.originsRespondedAt+earlyReplacementPeriod {
+		interval, availableCount = minLookupInterval, respondingCount
+	}
+	if now < u.lookedUpAt+interval {
+		return false
+	}
+	u.originCheckAt = now + originCheckInterval
 	if availableCount >= cluster.OriginCount {
 		return false
 	}
@@ -48,4 +66,9 @@ func (u *Upstream) expectsAddedOrigin(now time.Duration) bool {
 		}
 	}
 	return false
+}
+
+func (l *link) hasFailed() bool {
+	status := l.session.Status()
+	return !status.Connected && !status.IsFull && status.LastError != nil
 }

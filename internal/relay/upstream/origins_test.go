@@ -43,3 +43,24 @@ func TestRelayTakesAnAddedOriginFromASubscribersRoute(t *testing.T) {
 		t.Errorf("route for parents = %q, expected the one with the added origin", f.upstream.sources.Route)
 	}
 }
+
+func TestRootAsksForAnAddedOriginBeforeTheMembershipShowsTheFailure(t *testing.T) {
+	view := &cluster.View{Nodes: map[string]cluster.Node{"relay-0": {ID: "relay-0", Role: cluster.RoleRelay, Live: true}}}
+	for _, id := range []string{"failed", "active", "spare"} {
+		view.Nodes[id] = cluster.Node{ID: id, Role: cluster.RoleOrigin, Live: true}
+	}
+	f := &fixture{Network: transporttest.Network{T: t, Now: time.Minute}}
+	f.upstream = New(f.Now, "relay-0", 1, f, f)
+	f.Machine = f.upstream
+	f.upstream.OfferRoute(f.Now, view, cluster.Assignment{Match: "final", Epoch: 1, Origins: []string{"failed", "active"}}, "route")
+	if f.upstream.Maintain(f.Now, view) {
+		t.Error("the relay asks although no origin has failed")
+	}
+	f.FindOpen("failed").Reset()
+	if !f.upstream.Maintain(f.Now, view) || !f.upstream.expectsAddedOrigin(f.Now+minLookupInterval) {
+		t.Error("the relay does not ask twice within minLookupInterval of the failure")
+	}
+	if f.upstream.expectsAddedOrigin(f.Now + earlyReplacementPeriod) {
+		t.Error("the relay still asks after earlyReplacementPeriod, although the origin is available")
+	}
+}

@@ -131,6 +131,8 @@ type Upstream struct {
 	tickAt       time.Duration
 	// originCheckAt is when expectsAddedOrigin next applies to a relay that has a parent.
 	originCheckAt time.Duration
+	// originsRespondedAt is when cluster.OriginCount origins were last available without a failed link.
+	originsRespondedAt time.Duration
 }
 
 // New returns an Upstream that connects once it has sources.
@@ -152,7 +154,7 @@ func (u *Upstream) RequestKeyframe(now time.Duration, after protocol.FrameID, ur
 	u.update(now)
 }
 
-// SetBaseLayerOnly says whether the sources should omit T1, to leave room on the relay's
+// SetBaseLayerOnly says whether the sources should omit T1, to leave capacity on the relay's
 // link for other matches. The relay is in StateStarved meanwhile.
 func (u *Upstream) SetBaseLayerOnly(now time.Duration, baseLayerOnly bool) {
 	if baseLayerOnly != u.baseLayerOnly {
@@ -301,7 +303,7 @@ func (u *Upstream) update(now time.Duration) {
 }
 
 func (u *Upstream) updateSyncedTime(now time.Duration) {
-	// While no origin hears new frames, there is nothing to lag behind.
+	// While no origin receives new frames, there is nothing to lag behind.
 	syncedAt, skippedAt, noEncoderAt := time.Duration(0), transport.Never, transport.Never
 	for _, l := range u.links {
 		linkSyncedAt, linkSkippedAt := l.session.GetSyncTimes(now)

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// heartbeatInterval is how often an origin that gets no frames hears the newest frame's identifier.
+	// heartbeatInterval is how often an origin that gets no frames receives the newest frame's identifier.
 	heartbeatInterval = 200 * time.Millisecond
 	firstPingInterval = 200 * time.Millisecond
 	maxPingInterval   = 5 * time.Second
@@ -51,15 +51,15 @@ type originLink struct {
 
 // originConnection is the part of an originLink that a disconnection resets.
 type originConnection struct {
-	connected              bool // dialing or open
-	id                     transport.ConnectionID
-	accepted, takesPadding bool
-	state                  protocol.SourceState
-	status                 protocol.OriginStatus
-	statusAt, heardAt      time.Duration
-	leftAt                 time.Duration         // when it last ceased to be active
-	successorStatus        protocol.OriginStatus // at leftAt
-	clock                  clocksync.Estimator
+	connected                bool // dialing or open
+	id                       transport.ConnectionID
+	accepted, takesPadding   bool
+	state                    protocol.SourceState
+	status                   protocol.OriginStatus
+	statusAt, lastReceivedAt time.Duration
+	leftAt                   time.Duration         // when it last ceased to be active
+	successorStatus          protocol.OriginStatus // at leftAt
+	clock                    clocksync.Estimator
 
 	heartbeatAt, pingedAt, pingInterval time.Duration
 	// answeredAt is when the latest Ping that has its Pong was sent.
@@ -74,7 +74,7 @@ type originConnection struct {
 }
 
 func (l *originLink) openConnection(now time.Duration) {
-	l.connected, l.id, l.dialAt, l.heardAt = true, l.transport.Dial(l.endpoint), now, now
+	l.connected, l.id, l.dialAt, l.lastReceivedAt = true, l.transport.Dial(l.endpoint), now, now
 }
 
 func (l *originLink) closeConnection() {
@@ -152,7 +152,7 @@ func (s *Session) findLink(id transport.ConnectionID) *originLink {
 // HandleOpen implements transport.Machine.
 func (s *Session) HandleOpen(now time.Duration, id transport.ConnectionID) {
 	if link := s.findLink(id); link != nil {
-		link.heardAt = now
+		link.lastReceivedAt = now
 		link.send(&protocol.Publish{
 			Match: s.config.Grant.Match, Token: s.config.Token, Grant: s.config.Grant.Signed,
 			Config: s.config.Stream, ClientTime: protocol.ToMicroseconds(now), Starting: s.sender == nil, Backfill: true,
@@ -166,7 +166,7 @@ func (s *Session) HandleMessage(now time.Duration, id transport.ConnectionID, da
 	if link == nil {
 		return
 	}
-	link.heardAt = now
+	link.lastReceivedAt = now
 	message, err := protocol.Parse(data)
 	switch message := message.(type) {
 	case nil:
@@ -267,6 +267,9 @@ func (s *Session) maintainLink(now time.Duration, link *originLink) {
 	if !link.connected && now >= link.dialAt {
 		link.openConnection(now)
 	}
+	if s.isUnreachable(now, link) {
+		s.requestOrigins(now)
+	}
 	if link.state == protocol.StateStarved {
 		link.recoveredAt = now + recoveryPeriod
 	}
@@ -282,7 +285,7 @@ func (s *Session) maintainLink(now time.Duration, link *originLink) {
 
 // getExpiryTime returns when the connection of link is given up.
 func (s *Session) getExpiryTime(link *originLink) time.Duration {
-	since, timeout := link.heardAt, connectionTimeout
+	since, timeout := link.lastReceivedAt, connectionTimeout
 	if link.awaitsReceipt() {
 		since = min(since, link.progressAt)
 	}

@@ -33,8 +33,8 @@ func (s *Session) chooseOrigin(now time.Duration) *originLink {
 			return nil
 		}
 		// An origin that was left must speak again before it can be chosen.
-		isHeard := link.heardAt >= link.leftAt && now < link.heardAt+standbySilenceTimeout
-		if link != s.active && link.accepted && isHeard && s.isBetterThanActive(now, link) {
+		isReporting := link.lastReceivedAt >= link.leftAt && now < link.lastReceivedAt+standbySilenceTimeout
+		if link != s.active && link.accepted && isReporting && s.isBetterThanActive(now, link) {
 			return link
 		}
 	}
@@ -58,7 +58,7 @@ func (s *Session) isBetterThanActive(now time.Duration, standby *originLink) boo
 		return true
 	}
 	savesFaster := active.status.IsSavingSlow && !standby.status.IsSavingSlow && !standby.wasSlow
-	isOptional := savesFaster || active.status.RequestsMove && standby.hasRoom()
+	isOptional := savesFaster || active.status.RequestsMove && standby.hasCapacity()
 	return s.canTakeOver(now, standby) && (active.state == protocol.StateStarved || isOptional && now >= standby.penalizedUntil)
 }
 
@@ -69,15 +69,36 @@ func (s *Session) canTakeOver(now time.Duration, standby *originLink) bool {
 		(standby.status.HasRoots || !s.active.status.HasRoots)
 }
 
-// hasRoom reports whether the standby should take a match that still works on the active origin.
-func (l *originLink) hasRoom() bool { return l.accepted && !l.status.IsBusy && !l.status.IsSavingSlow }
+// hasCapacity reports whether the standby should take a match that still works on the active origin.
+func (l *originLink) hasCapacity() bool {
+	return l.accepted && !l.status.IsBusy && !l.status.IsSavingSlow
+}
 
-// lookUpOriginWithRoom asks for another origin if the active one requests a move, and no standby has room.
-func (s *Session) lookUpOriginWithRoom(now time.Duration) {
-	isAlternative := func(link *originLink) bool { return link != s.active && link.hasRoom() }
+// lookUpOriginWithCapacity asks for another origin if the active one requests a move, and no standby has capacity.
+func (s *Session) lookUpOriginWithCapacity(now time.Duration) {
+	isAlternative := func(link *originLink) bool { return link != s.active && link.hasCapacity() }
 	if s.active.status.RequestsMove && !slices.ContainsFunc(s.origins, isAlternative) {
 		s.requestOrigins(now)
 	}
+}
+
+// isUnreachable reports whether link is a standby that has failed twice in a row or is silent. A refusal is an answer.
+func (s *Session) isUnreachable(now time.Duration, link *originLink) bool {
+	isSilent := link.connected && now >= s.localStall.ExtendDeadline(link.lastReceivedAt+standbySilenceTimeout)
+	if link.lastError == nil {
+		return link != s.active && link.accepted && isSilent
+	}
+	return protocol.AsError(link.lastError).Code == protocol.CodeUnavailable && (isSilent || link.failureCount > 1)
+}
+
+// ListUnreachableOrigins returns the node IDs for the protocol.UnreachableParameter of a request for origins.
+func (s *Session) ListUnreachableOrigins(now time.Duration) (nodes []string) {
+	for _, link := range s.origins {
+		if s.isUnreachable(now, link) {
+			nodes = append(nodes, link.endpoint.Node)
+		}
+	}
+	return nodes
 }
 
 // updateSlowOrigins lets each origin be tried once until saving catches up. An idle standby cannot know
@@ -95,9 +116,9 @@ func (s *Session) updateSlowOrigins(now time.Duration) {
 
 // replaceLossyStandbys dials a standby again once it has lost a packet, unless it may be needed before the new
 // connection is open. An idle TCP connection has no traffic with which to regain its rate, and a new one starts
-// faster. See journal/publisher-standby.md.
+// faster. See journal/decisions/publisher-standby.md.
 func (s *Session) replaceLossyStandbys(now time.Duration) {
-	if now >= s.active.heardAt+activeSilenceTimeout {
+	if now >= s.active.lastReceivedAt+activeSilenceTimeout {
 		return
 	}
 	for _, link := range s.origins {
@@ -112,15 +133,15 @@ func (s *Session) replaceLossyStandbys(now time.Duration) {
 
 // getProbeTime returns when the active origin counts as silent, at the resolution of a Ping.
 func (s *Session) getProbeTime() time.Duration {
-	silentSince := max(s.active.heardAt, s.sender.activatedAt+s.active.clock.MinRTT())
+	silentSince := max(s.active.lastReceivedAt, s.sender.activatedAt+s.active.clock.MinRTT())
 	return (s.localStall.ExtendDeadline(silentSince) + activeSilenceTimeout).Truncate(time.Microsecond)
 }
 
-// exceedsSourceLag reports whether the roots that standby hears have stopped behind the active
+// exceedsSourceLag reports whether the roots that standby is in contact with have stopped behind the active
 // origin. The lag counts from the origin's receipt, so a queue on the uplink adds nothing to it.
 func (s *Session) exceedsSourceLag(now time.Duration, standby *originLink) bool {
 	position, frames := standby.status.RootsNewest, s.sender.timelyFrames
-	// If both origins hear the roots and neither gets them past one frame, further moves only add load.
+	// If both origins have contact with the roots and neither gets them past one frame, further moves only add load.
 	hasFailedToo := standby.successorStatus.RootsIdle && standby.successorStatus.RootsNewest == position
 	if !standby.status.RootsIdle || hasFailedToo && s.active.status.HasRoots {
 		return false

@@ -8,12 +8,16 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// journal/slow-path-to-an-origin.md has the measurements behind these constants.
+// journal/decisions/slow-path-to-an-origin.md has the measurements behind these constants.
 const (
 	// minBacklogAge, plus a round trip, without a receipt for a live frame starts a test.
 	minBacklogAge = 300 * time.Millisecond
 	// settlingPeriod follows an activation or a slow uplink. TCP has yet to gain its rate, so a backlog proves nothing.
 	settlingPeriod = 3 * time.Second
+	// It ends early if the path has delivered less than blockedRatePercent of the stream since the activation,
+	// after minBacklogAge and slowStartRoundTrips.
+	blockedRatePercent  = 20
+	slowStartRoundTrips = 4
 	// The active path is slow if it delivers less than slowRatePercent of the stream during minTestDuration.
 	slowRatePercent = 90
 	minTestDuration = 200 * time.Millisecond
@@ -33,8 +37,9 @@ type pathTest struct {
 	// standby is nil between two tests, of which the next may begin at dueAt.
 	standby *originLink
 	dueAt   time.Duration
-	// slowUplinkUntil is settlingPeriod after the latest late Pong.
+	// slowUplinkUntil is settlingPeriod after the latest late Pong, which is that of lateStandby.
 	slowUplinkUntil time.Duration
+	lateStandby     *originLink
 
 	startedAt      time.Duration
 	startByteCount uint64 // of the active origin's receipt
@@ -47,18 +52,19 @@ type pathTest struct {
 func (s *Session) testPath(now time.Duration) *originLink {
 	t := &s.pathTest
 	switch {
-	case s.sender.getBacklogAge(now) < minBacklogAge || now < s.sender.activatedAt+settlingPeriod,
+	case s.sender.getBacklogAge(now) < minBacklogAge || s.isPathSettling(now),
 		t.standby != nil && !t.standby.accepted:
 		t.standby = nil
 	case t.standby == nil:
 		s.startPathTest(now)
 	case !t.hasPong && now > t.getPongDeadline():
-		t.slowUplinkUntil = now + settlingPeriod
+		t.slowUplinkUntil, t.lateStandby = now+settlingPeriod, t.standby
 		t.endTest(now)
 	case t.standby.answeredAt < t.pingedAt:
 	case now < t.startedAt+minTestDuration || now < t.standby.pingedAt+time.Microsecond: // two Pings need two times
 		t.hasPong = true
-	case now < t.slowUplinkUntil || !s.canTakeOver(now, t.standby) || !s.isActivePathSlow(now):
+	case now < t.slowUplinkUntil && !s.isUnreachable(now, t.lateStandby), // a failed standby says nothing about the uplink
+		!s.canTakeOver(now, t.standby), !s.isDeliveryBelow(now, slowRatePercent, t.startedAt, t.startByteCount):
 		t.endTest(now)
 	case !t.hasPadding:
 		size := min(s.buffer.getByteRate(now)*int(probeDuration.Milliseconds())/1000, maxPaddingSize)
@@ -74,7 +80,7 @@ func (s *Session) testPath(now time.Duration) *originLink {
 
 func (s *Session) startPathTest(now time.Duration) {
 	index := slices.IndexFunc(s.origins, func(link *originLink) bool {
-		return link != s.active && link.takesPadding && now >= link.penalizedUntil && s.canTakeOver(now, link)
+		return link != s.active && link.takesPadding && now >= link.penalizedUntil && s.canTakeOver(now, link) && !s.isUnreachable(now, link)
 	})
 	if t := &s.pathTest; index >= 0 && now >= t.dueAt {
 		t.standby, t.startedAt, t.startByteCount, t.hasPadding = s.origins[index], now, s.active.receipt.ByteCount, false
@@ -94,8 +100,16 @@ func (t *pathTest) getPongDeadline() time.Duration {
 
 func (t *pathTest) endTest(now time.Duration) { t.standby, t.dueAt = nil, now+retestInterval }
 
-func (s *Session) isActivePathSlow(now time.Duration) bool {
-	deliveredBytes := int64(s.active.receipt.ByteCount - s.pathTest.startByteCount)
-	streamBytes := int64(s.buffer.getByteRate(now)) * (now - s.pathTest.startedAt).Microseconds() / 1e6
-	return 100*deliveredBytes < slowRatePercent*streamBytes
+func (s *Session) isPathSettling(now time.Duration) bool {
+	activatedAt := s.sender.activatedAt
+	return now < activatedAt+settlingPeriod && (now < activatedAt+minBacklogAge+slowStartRoundTrips*s.active.clock.MinRTT() ||
+		!s.isDeliveryBelow(now, blockedRatePercent, activatedAt, s.sender.startByteCount))
+}
+
+// isDeliveryBelow reports whether the active origin has acknowledged less than percent of the stream since startedAt,
+// when its receipt had startByteCount.
+func (s *Session) isDeliveryBelow(now time.Duration, percent int64, startedAt time.Duration, startByteCount uint64) bool {
+	deliveredBytes := int64(s.active.receipt.ByteCount - startByteCount)
+	streamBytes := int64(s.buffer.getByteRate(now)) * (now - startedAt).Microseconds() / 1e6
+	return 100*deliveredBytes < percent*streamBytes
 }

@@ -2,11 +2,14 @@ package publication
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"tuvalo.example/spectator/internal/testing/bench/link"
 	"tuvalo.example/spectator/internal/testing/tcplink"
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
 )
 
 // addSlowStep returns config with a step of 3 s at rateKbps, and the end of that step.
@@ -40,5 +43,37 @@ func TestSlowUplinkWithFairQueueingCausesNoMove(t *testing.T) {
 		if m.runUntil(end); len(m.activatedNodes) != 1 || m.session.pathTest.slowUplinkUntil == 0 {
 			t.Errorf("at %d kbit/s, activated %v; expected a test that finds the slow uplink", rateKbps, m.activatedNodes)
 		}
+	}
+}
+
+func TestFailedOriginAndBlockedPathToTheOtherCostNoFrame(t *testing.T) {
+	const faultAt = 5 * time.Second
+	profile := link.NewConstant(8000, 20*time.Millisecond, 50*time.Millisecond)
+	profile.Steps[0].Duration = faultAt
+	blocked, end := addSlowStep(tcplink.Config{Profile: profile}, 200)
+	for name, test := range map[string]struct {
+		failedNode, blockedNode string
+		isPause                 bool
+	}{
+		"active killed": {"a", "b", false}, "active paused": {"a", "b", true},
+		"standby killed": {"b", "a", false}, "standby paused": {"b", "a", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newUplinkModel(t, tcplink.Config{Profile: profile})
+			m.origins[test.blockedNode].path = tcplink.New(blocked)
+			m.runUntil(faultAt)
+			m.origins[test.failedNode].isPaused, m.origins[test.failedNode].isDead = test.isPause, !test.isPause
+			for m.lookupCount == 0 && m.Now < end {
+				m.runUntil(m.Now + modelStep)
+			}
+			if nodes := m.session.ListUnreachableOrigins(m.Now); !slices.Equal(nodes, []string{test.failedNode}) {
+				t.Fatalf("the request for origins names %q; expected only %q", nodes, test.failedNode)
+			}
+			m.startOrigin("c")
+			m.session.addOrigin(protocol.Endpoint{Node: "c"})
+			m.runUntil(end + 3*time.Second)
+			testenv.RequireNoError(t, m.endMatch(2*time.Second))
+			m.requirePresented(faultAt - time.Second)
+		})
 	}
 }

@@ -8,9 +8,9 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// journal/encoder-uplinks.md has the measurements behind these constants.
+// journal/decisions/encoder-uplinks.md has the measurements behind these constants.
 const (
-	// maxMessageSize leaves room in one TLS record for the 4-byte mask of a client's WebSocket frame.
+	// maxMessageSize leaves space in one TLS record for the 4-byte mask of a client's WebSocket frame.
 	maxMessageSize = protocol.MaxMessageSize - 4
 	// maxLiveAge is the age on arrival at the origin beyond which a frame is too late for viewers.
 	maxLiveAge = protocol.MaxFrameAge - 200*time.Millisecond
@@ -50,6 +50,8 @@ type sender struct {
 	link        *originLink
 	buffer      *resendBuffer
 	activatedAt time.Duration
+	// startByteCount is that of the receipt at activatedAt.
+	startByteCount uint64
 
 	// liveThrough is the last sequence that was sent live or skipped, and skippedThrough the last that was skipped.
 	liveThrough, skippedThrough uint32
@@ -72,7 +74,7 @@ type sender struct {
 }
 
 func newSender(now time.Duration, link *originLink, buffer *resendBuffer, receivedThrough uint32) *sender {
-	s := &sender{link: link, buffer: buffer, activatedAt: now, windowStart: math.MinInt64}
+	s := &sender{link: link, buffer: buffer, activatedAt: now, startByteCount: link.receipt.ByteCount, windowStart: math.MinInt64}
 	s.liveThrough = min(link.receipt.DeliveredThrough, buffer.droppedThrough+uint32(len(buffer.frames)))
 	s.receivedThrough = max(receivedThrough, s.liveThrough)
 	s.inheritedThrough = s.receivedThrough

@@ -201,7 +201,7 @@ func (s *Session) Tick(now time.Duration) {
 	}
 	if s.active != nil {
 		s.replaceLossyStandbys(now)
-		s.lookUpOriginWithRoom(now)
+		s.lookUpOriginWithCapacity(now)
 		if s.sender.sendFrames(now, s.newestKeyframe) {
 			s.keyframes.Request(now, s.newest)
 		}

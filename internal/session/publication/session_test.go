@@ -246,6 +246,17 @@ func TestAddressesAreLookedUpWhileAnOriginCannotBeDialed(t *testing.T) {
 	}
 }
 
+func TestOriginThatRefusesTheTokenIsNotUnreachable(t *testing.T) {
+	f := startPublishing(t)
+	for range 3 {
+		f.FindOpen("b").Send(&protocol.Error{Code: protocol.CodeUnauthorized})
+		f.Advance(maxBackoff)
+	}
+	if nodes := f.session.ListUnreachableOrigins(f.Now); len(nodes) > 0 {
+		t.Errorf("the unreachable origins are %q; expected none", nodes)
+	}
+}
+
 func TestBackfillDoesNotQueueAheadOfTheRequestedKeyframe(t *testing.T) {
 	f := startPublishing(t)
 	f.active.SendReceipt(protocol.Receipt{})

@@ -35,6 +35,7 @@ type uplinkModel struct {
 	random      *rand.Rand
 	sockets     []*modelSocket
 	origins     map[string]*modelOrigin
+	originNodes []string // the keys of origins, in the order of their start
 
 	ignoresKeyframeRequests, forcesKeyframe bool
 	captureTimes                            []time.Duration // by sequence - 1
@@ -53,12 +54,17 @@ func newUplinkModel(t *testing.T, config tcplink.Config) *uplinkModel {
 	}
 	m.T, m.down = t, m.up.NewReverse()
 	for _, origin := range testGrant.Origins {
-		o := new(modelOrigin)
-		o.match, m.origins[origin.Node] = ingest.NewMatch(origin.Node, o), o
+		m.startOrigin(origin.Node)
 	}
 	stream := protocol.StreamConfig{BitrateKbps: modelBitrateKbps, KeyframeIntervalMillis: 1000 * modelGOPLength / modelFrameRate}
 	m.session = New(Config{Grant: testGrant, Stream: stream, Seed: config.Seed}, m, m)
 	return m
+}
+
+func (m *uplinkModel) startOrigin(node string) {
+	o := new(modelOrigin)
+	o.match, m.origins[node] = ingest.NewMatch(node, o), o
+	m.originNodes = append(m.originNodes, node)
 }
 
 func (m *uplinkModel) HandleKeyframeRequest() { m.forcesKeyframe = !m.ignoresKeyframeRequests }
@@ -81,8 +87,8 @@ func (m *uplinkModel) runUntil(end time.Duration) {
 		if isReportDue {
 			m.reportAt, m.isRootIdle = m.Now+500*time.Millisecond, isIdle
 		}
-		for _, origin := range testGrant.Origins {
-			m.runOrigin(m.origins[origin.Node], isReportDue)
+		for _, node := range m.originNodes {
+			m.runOrigin(m.origins[node], isReportDue)
 		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// journal/standby.md has the measurements behind these values.
+// journal/decisions/standby.md has the measurements behind these values.
 const (
 	// A link that loses packets gets a silence timeout of silenceGapRatio times its peak
 	// gap, which covers the loss of a retransmission too.
@@ -24,6 +24,10 @@ const (
 	gapDecayDivisor = 32
 	// After a longer silence than maxFastTimeout, a distant viewer's failover would lose frames.
 	maxFastTimeout = 500 * time.Millisecond
+	// Beyond veryDistantRoundTrip, a viewer whose frames are old must move even sooner. It leaves the next
+	// relay resumeMargin for their transfer. See journal/bugs/bp78-failover-beyond-300-ms.md.
+	veryDistantRoundTrip = 300 * time.Millisecond
+	resumeMargin         = 250 * time.Millisecond
 	// maxUnackedBytes are acknowledged at once. A very large keyframe exceeds the server's window,
 	// and would otherwise wait for the acknowledgement interval on each hop.
 	maxUnackedBytes = 256 << 10
@@ -33,14 +37,14 @@ const (
 
 // connection is the current connection or a spare.
 type connection struct {
-	id       transport.ConnectionID
-	endpoint protocol.Endpoint
-	dialedAt time.Duration
-	accepted bool
-	state    protocol.SourceState
-	heardAt  time.Duration
-	pingedAt time.Duration
-	clock    clocksync.Estimator
+	id             transport.ConnectionID
+	endpoint       protocol.Endpoint
+	dialedAt       time.Duration
+	accepted       bool
+	state          protocol.SourceState
+	lastReceivedAt time.Duration
+	pingedAt       time.Duration
+	clock          clocksync.Estimator
 	// roundTrip is that of the latest Accept or Pong.
 	roundTrip time.Duration
 	spareState
@@ -54,6 +58,8 @@ type connection struct {
 	standbyDelay    time.Duration
 	// frameDeadline is transport.Never, except from a Deadline message until the chunk that follows it.
 	frameDeadline time.Duration
+	// hasVideoFrame is true once the connection has completed one.
+	hasVideoFrame bool
 
 	captureTime                              time.Duration // of the latest video chunk
 	receivedBytes, consumedBytes, ackedBytes uint64
@@ -86,6 +92,10 @@ func (s *Session) getSilenceTimeout(c *connection) time.Duration {
 	timeout := max(min(silenceGapRatio*s.peakGap, maxGap), 2*c.clock.MinRTT())
 	if c.level == protocol.LevelFull {
 		timeout = min(timeout, maxFastTimeout)
+		if roundTrip := c.clock.MinRTT(); roundTrip > veryDistantRoundTrip && c.hasVideoFrame {
+			// The standby's Ping and the Resume each take a round trip of the next frame's remaining time.
+			timeout = min(timeout, c.captureTime+protocol.MaxFrameAge-2*roundTrip-resumeMargin-c.lastReceivedAt)
+		}
 	}
 	return max(timeout, s.config.Timing.SilenceTimeout)
 }
@@ -99,10 +109,10 @@ func (s *Session) HandleMessage(now time.Duration, id transport.ConnectionID, me
 		s.receivePadding(now, c, len(message))
 		return
 	}
-	if gap := now - c.heardAt; c == s.current {
+	if gap := now - c.lastReceivedAt; c == s.current {
 		s.peakGap = min(max(gap, s.peakGap-gap/gapDecayDivisor), maxGap)
 	}
-	c.heardAt, c.silent = now, false
+	c.lastReceivedAt, c.silent = now, false
 	var err error
 	if protocol.GetType(message) == protocol.TypeChunk {
 		err = s.receiveChunk(now, c, message)
@@ -130,7 +140,7 @@ func (s *Session) receiveChunk(now time.Duration, c *connection, message []byte)
 	}
 	c.frameDeadline = transport.Never
 	if chunk.CaptureTime = c.clock.ToLocal(now, chunk.CaptureTime); chunk.Kind.IsVideo() {
-		c.captureTime = chunk.CaptureTime
+		c.captureTime, c.hasVideoFrame = chunk.CaptureTime, c.hasVideoFrame || chunk.IsLast()
 	}
 	if c.receivedBytes += uint64(len(message)); !s.config.DefersAcks {
 		s.MarkConsumed(now, 0)
@@ -224,9 +234,10 @@ func (s *Session) receivePong(now time.Duration, c *connection, pong *protocol.P
 		if s.standbyBackoff.count = 0; c != s.spares[0] {
 			s.secondStandbyBackoff.count = 0
 		}
-		// After a WarmUp, a Pong may also wait behind its own padding.
+		// After a WarmUp, a Pong may also wait behind its own padding. The time until a stalled
+		// relay answered is no queue, so only the delay from then on counts.
 		s.playback.hasQueued = s.fault == faultSilence && c.needsWarmUp &&
-			c.roundTrip > s.current.clock.MinRTT()+maxIdleDelay
+			now-c.clock.ToLocal(now, pong.ServerTime) > s.current.clock.MinRTT()+maxIdleDelay
 	} else if c.state == protocol.StateHealthy || c.state == protocol.StateDraining {
 		c.lag.recordPong(*pong, s.config.SourceIsOrigin)
 	}

@@ -30,7 +30,7 @@ type fault uint8
 
 const (
 	faultNone fault = iota
-	// faultLag applies to relays. A viewer's lag is nearly always its own link's (journal/standby.md).
+	// faultLag applies to relays. A viewer's lag is nearly always its own link's (journal/decisions/standby.md).
 	faultLag
 	// faultState is StateStarved or StateDraining.
 	faultState
@@ -127,7 +127,7 @@ func (s *Session) updateFault(now time.Duration) {
 func (s *Session) isCatchingUp() bool {
 	c := s.current
 	return s.config.Timing.IsViewer && s.followsSilence && c.state == protocol.StateStarved && s.bitrateKbps > 0 &&
-		getDuration(int(c.receivedBytes-s.faultOffset), s.bitrateKbps) > c.heardAt-s.faultAt
+		getDuration(int(c.receivedBytes-s.faultOffset), s.bitrateKbps) > c.lastReceivedAt-s.faultAt
 }
 
 // resolveSpares promotes the first spare that is better than the current connection, or else
@@ -151,7 +151,7 @@ func (s *Session) maintainSpare(now time.Duration, spare *connection) {
 		s.failConnection(now, spare, fmt.Errorf("server is %v", spare.state))
 	case spare.isResumed && s.fault < faultSilence, // the cursor may have advanced
 		!isNeeded && (!spare.isStandby || spare != s.spares[0] && !spare.isSecond),
-		!isNeeded && spare.isOutdated && s.current.heardAt > s.faultAt:
+		!isNeeded && spare.isOutdated && s.current.lastReceivedAt > s.faultAt:
 		s.closeConnection(spare)
 	case !spare.accepted:
 	case isNeeded && s.isProbeDue(now, spare), now >= spare.pingedAt+keepaliveInterval:
@@ -165,7 +165,7 @@ func (s *Session) maintainSpare(now time.Duration, spare *connection) {
 // isProbeDue reports whether to ping spare during a fault. A standby reports its state only when it is pinged, and
 // a child of the faulty relay is starved until it has another parent. The interval grows, because all relays may be.
 func (s *Session) isProbeDue(now time.Duration, spare *connection) bool {
-	isStarved := spare.isStandby && spare.state >= protocol.StateStarved && spare.heardAt >= spare.pingedAt
+	isStarved := spare.isStandby && spare.state >= protocol.StateStarved && spare.lastReceivedAt >= spare.pingedAt
 	return spare.pingedAt < s.faultAt ||
 		isStarved && now >= spare.pingedAt+max(minProbeInterval, (spare.pingedAt-s.faultAt)/2)
 }
@@ -176,9 +176,9 @@ func (s *Session) shouldPromote(spare *connection) bool {
 	if !spare.accepted {
 		return false
 	}
-	hasAnswered, isHealthy := spare.heardAt >= s.faultAt, spare.state == protocol.StateHealthy
+	hasAnswered, isHealthy := spare.lastReceivedAt >= s.faultAt, spare.state == protocol.StateHealthy
 	if spare.isOutdated { // the answer to an earlier Ping precedes the new relay's first message in the link's queue
-		hasAnswered = spare.heardAt-spare.roundTrip >= s.faultAt.Truncate(time.Microsecond)
+		hasAnswered = spare.lastReceivedAt-spare.roundTrip >= s.faultAt.Truncate(time.Microsecond)
 	}
 	switch s.fault {
 	case faultDisconnected:
@@ -226,7 +226,7 @@ func (s *Session) makeCurrent(now time.Duration, c *connection, answerTimeout ti
 	}
 	s.secondStandbyBackoff = backoff{}
 	s.current, s.fault, s.faultAt, s.standbyBackoff = c, faultNone, now, backoff{dueAt: transport.Never}
-	c.isStandby, c.heardAt, c.silenceDeadline = false, now, now+answerTimeout
+	c.isStandby, c.lastReceivedAt, c.silenceDeadline = false, now, now+answerTimeout
 }
 
 func (s *Session) failConnection(now time.Duration, c *connection, err error) {

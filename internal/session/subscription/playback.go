@@ -63,11 +63,9 @@ func (p *playback) isKeepingUp() bool {
 func (p *playback) isJoining() bool { return p.pictureAt < p.firstPictureAt+joinPeriod }
 
 // recordChunk finds a link too slow if two chunks in a row arrive at less than a keyframe
-// per protocol.MaxFrameAge, and the next would be late. An outage delays only one chunk.
+// per protocol.MaxFrameAge, and the next would be late. An outage delays only one chunk. The session's first chunk
+// is never slow, because keyframeSize is still 0: its age is that of a cached keyframe.
 func (p *playback) recordChunk(now time.Duration, chunk *protocol.Chunk) {
-	if chunk.Kind == protocol.Keyframe {
-		p.recordKeyframeChunk(now, chunk)
-	}
 	age := now - chunk.CaptureTime
 	transferTime := min(now-p.chunkAt, age)
 	isSlow := transferTime.Seconds()*float64(p.keyframeSize) > protocol.MaxFrameAge.Seconds()*float64(len(chunk.Data))
@@ -75,6 +73,9 @@ func (p *playback) recordChunk(now time.Duration, chunk *protocol.Chunk) {
 		p.markTooSlow()
 	}
 	p.chunkAt, p.wasChunkSlow = now, isSlow
+	if chunk.Kind == protocol.Keyframe {
+		p.recordKeyframeChunk(now, chunk)
+	}
 	if !chunk.IsLast() || age > protocol.MaxFrameAge {
 		return
 	}

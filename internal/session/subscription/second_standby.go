@@ -7,7 +7,7 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// journal/bp3-two-relays-at-once.md has the measurements behind these values.
+// journal/bugs/bp3-two-relays-at-once.md has the measurements behind these values.
 const (
 	// Beyond secondStandbyRoundTrip, a handshake after the fault takes too long. A viewer that gets every frame
 	// therefore keeps a second standby, in case its relay and the first standby's fail together.
@@ -16,7 +16,7 @@ const (
 	secondStandbyDelay = 2 * time.Second
 )
 
-// needsSecondStandby reports whether the viewer has exactly one standby, which is ready, and a link with room for another.
+// needsSecondStandby reports whether the viewer has exactly one standby, which is ready, and a link with capacity for another.
 func (s *Session) needsSecondStandby() bool {
 	if s.fault != faultNone || len(s.spares) != 1 || s.isRelayBusy {
 		return false

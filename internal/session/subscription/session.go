@@ -229,6 +229,7 @@ func (s *Session) newSubscribe(now time.Duration) protocol.Subscribe {
 		Match: s.match, Token: s.token, Route: s.route, BaseLayerOnly: s.config.BaseLayerOnly,
 		AcceptsReordering: s.config.AcceptsReordering, FeedLimit: s.feedLimit, Undelayed: s.config.Undelayed,
 		Tracks: protocol.ListTracks(s.config.Audio, s.config.Events), ClientTime: protocol.ToMicroseconds(now),
+		AcceptsRebalancing: s.config.Timing.IsViewer && !s.config.ResetDecoderOnReconnect,
 	}
 	if !s.config.ExcludesT2 {
 		subscribe.LayerCount = protocol.MaxLayerCount

@@ -70,7 +70,7 @@ func (t *ticketSchedule) requestAfterEnd() {
 	t.isNeeded, t.dueAt, t.interval = true, t.dueAt-excess, t.interval-excess
 }
 
-func (t *ticketSchedule) waitForRoom(now time.Duration, random *rand.Rand) {
+func (t *ticketSchedule) waitForCapacity(now time.Duration, random *rand.Rand) {
 	t.requestAt(now + transport.GetBackoff(random, fullTicketInterval, fullTicketInterval, 0))
 }
 

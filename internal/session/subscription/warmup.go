@@ -70,7 +70,7 @@ func (s *Session) receivePadding(now time.Duration, c *connection, size int) {
 	c.probe.recordPadding(now, size)
 	roundTrip := c.clock.MinRTT()
 	if c != s.current && roundTrip > protocol.EarlyWarmUpRoundTrip && s.fault == faultSilence && now >= s.faultAt+roundTrip {
-		c.heardAt = now
+		c.lastReceivedAt = now
 	}
 	s.Tick(now)
 }

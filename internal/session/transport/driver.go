@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"net/url"
 	"sync"
 	"time"
 
@@ -17,7 +18,9 @@ type Driver struct {
 	// DiscardsOnClose makes Close reset a connection, so that its unsent bytes do not
 	// compete with the next one for the uplink. Stop still flushes them. Set it before Start.
 	DiscardsOnClose bool
-	tlsConfig       *tls.Config
+	// SelectProxy, if it is set before Start, returns the proxy for a WebSocket URL, or nil.
+	SelectProxy func(address string) (*url.URL, error)
+	tlsConfig   *tls.Config
 
 	mutex       sync.Mutex // guards the machine and every field below
 	machine     Machine    // nil before Start and after Stop
@@ -126,8 +129,18 @@ func (d *Driver) Close(id ConnectionID) {
 	}
 }
 
-func (d *Driver) runConnection(ctx context.Context, id ConnectionID, url string, subprotocols []string) error {
-	socket, err := wsconn.DialSubprotocols(ctx, url, d.tlsConfig, subprotocols)
+func (d *Driver) dialSocket(ctx context.Context, address string, subprotocols []string) (_ *wsconn.Conn, err error) {
+	var proxyURL *url.URL
+	if d.SelectProxy != nil {
+		if proxyURL, err = d.SelectProxy(address); err != nil {
+			return nil, err
+		}
+	}
+	return wsconn.DialThroughProxy(ctx, proxyURL, address, d.tlsConfig, subprotocols)
+}
+
+func (d *Driver) runConnection(ctx context.Context, id ConnectionID, address string, subprotocols []string) error {
+	socket, err := d.dialSocket(ctx, address, subprotocols)
 	if err != nil {
 		return err
 	}

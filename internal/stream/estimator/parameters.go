@@ -33,7 +33,7 @@ const (
 	heartbeatBytes = 52
 )
 
-// Parameters tune a Link. journal/scheduler-rewrite.md has the measurements behind them.
+// Parameters tune a Link. journal/decisions/scheduler-rewrite.md has the measurements behind them.
 type Parameters struct {
 	// RateMemory is the time constant of the rate, and JitterMemory that of the jitter.
 	RateMemory   time.Duration

@@ -19,7 +19,7 @@ const (
 	memoryResetLevel = 0.75
 	// A join can wait for two key exchanges before its first frame, which must take less than 2 s.
 	maxJoinDelay = 800 * time.Millisecond
-	// From nearlyFullUtilization on, the viewers behind a wait of nearlyFullJoinDelay probably take the remaining room.
+	// From nearlyFullUtilization on, the viewers behind a wait of nearlyFullJoinDelay probably take the remaining capacity.
 	nearlyFullUtilization, nearlyFullJoinDelay = 0.8, 300 * time.Millisecond
 	// rateChangeDivisor keeps changes below 1/16 away from the controller.
 	rateChangeDivisor = 16
@@ -40,8 +40,8 @@ func getLimits(config Config, environment Environment, descriptorLimit int) over
 	return limits
 }
 
-// reserveRoom precedes ListenerConfig.Admit, so that a refused subscriber starts no upstream subscription.
-func (s *session) reserveRoom(request *protocol.Subscribe) error {
+// reserveCapacity precedes ListenerConfig.Admit, so that a refused subscriber starts no upstream subscription.
+func (s *session) reserveCapacity(request *protocol.Subscribe) error {
 	class, stream := overload.NewViewer, s.engine.findStream(request.Match)
 	if s.kind == Relays {
 		class = overload.ChildRelay
@@ -50,22 +50,22 @@ func (s *session) reserveRoom(request *protocol.Subscribe) error {
 	}
 	// A viewer without another source may add a match for as long as another can give up T1.
 	mustFit := s.kind == Relays || request.Paused || s.engine.status.Load().Utilizations[overload.Downlink] >= 1
-	if mustFit && stream == nil && !s.engine.HasRoomForMatch() {
+	if mustFit && stream == nil && !s.engine.HasCapacityForMatch() {
 		return s.engine.Controller.Refuse(overload.Downlink)
 	}
 	return s.engine.Controller.Admit(&s.reservation, class, stream.getByteRate())
 }
 
-// HasRoomForMatch reports whether the node would start a match for a subscriber that has another source.
-func (e *Engine) HasRoomForMatch() bool {
+// HasCapacityForMatch reports whether the node would start a match for a subscriber that has another source.
+func (e *Engine) HasCapacityForMatch() bool {
 	e.mutex.Lock()
 	matchCount := len(e.streams) - 1 // without standbyStream
 	e.mutex.Unlock()
-	return e.Controller.HasRoomForMatch(matchCount)
+	return e.Controller.HasCapacityForMatch(matchCount)
 }
 
 // HasJoinBacklog reports whether a further viewer should wait for its turn instead of connecting. That costs it
-// seconds, so a node with room prefers a queue of handshakes.
+// seconds, so a node with capacity prefers a queue of handshakes.
 func (e *Engine) HasJoinBacklog() bool {
 	return isJoinBacklog(e.Listeners.GetHandshakeDelay(), e.status.Load().GetUtilization())
 }

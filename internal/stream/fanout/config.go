@@ -30,17 +30,17 @@ type Config struct {
 	// A fixed delay puts several frames in each write at any load, which saves CPU and
 	// packets on a node that is not full. It is off because it adds latency, and a busy loop
 	// coalesces by itself. Set it where CPU time is billed or the network limits the packet
-	// rate. See journal/coalescing.md.
+	// rate. See journal/decisions/coalescing.md.
 	CoalesceDelay time.Duration `name:"coalesce-delay" help:"Hold frames for viewers that get all of them this long, up to 200ms, to save CPU and packets."`
 
 	MaxViewers uint32 `name:"max-viewers" help:"Most viewer connections. With 0, only CPU, egress, memory and file descriptors limit them."`
 	// A relay learns its uplink's capacity, so the egress limit is off. Set it where the capacity is
-	// known, or to stay below a billed rate. See journal/overload-controller.md.
+	// known, or to stay below a billed rate. See journal/decisions/overload-controller.md.
 	MaxEgressMbps   uint32 `name:"max-egress-mbps" help:"Egress rate in Mbit/s at which new viewers are refused. With 0, only the measured capacity of the uplink limits it."`
 	RingMemoryMiB   uint32 `name:"ring-memory-mib" help:"Memory in MiB for the last two seconds of all matches (default: a quarter of the node's memory)."`
 	SocketMemoryMiB uint32 `name:"socket-memory-mib" help:"Unsent bytes in MiB, over all sockets, at which the slowest viewers are reset (default: 256, and at most an eighth of the node's memory)."`
 
-	// See journal/congestion-control.md.
+	// See journal/decisions/congestion-control.md.
 	CongestionControl string `name:"congestion-control" help:"TCP congestion control for subscribers, such as cubic or bbr (Linux only). Default for viewers, as far as the system allows: reno on short paths until they lose a packet, and otherwise bbr."`
 }
 

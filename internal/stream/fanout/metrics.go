@@ -78,7 +78,7 @@ func (e *Engine) collectMetrics(metrics chan<- prometheus.Metric) {
 	emit(gauge, "available_cores", "Cores that the CPU quota and the host's stalls leave.", status.AvailableCoreCount)
 	emit(counter, "move_requests_total", "Viewers that were asked to move because the node had lost CPU time.",
 		float64(status.MoveRequestCount))
-	emit(gauge, "replay_connections", "Connections of replays. They are closed if subscribers need their room.",
+	emit(gauge, "replay_connections", "Connections of replays. They are closed if subscribers need their capacity.",
 		float64(status.ReplayCount))
 	handshakes := e.Listeners.GetStatistics()
 	for result, count := range map[string]uint64{

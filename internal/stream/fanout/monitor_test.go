@@ -48,8 +48,14 @@ func TestViewerOfADiminishedNodeIsAskedToMoveAndNotShed(t *testing.T) {
 }
 
 func TestOnlyANearlyFullNodeOrALongQueueMakesTicketsFull(t *testing.T) {
-	requireEqual(t, "short queue with room", isJoinBacklog(500*time.Millisecond, 0.5), false)
-	requireEqual(t, "short queue without room", isJoinBacklog(500*time.Millisecond, 0.9), true)
+	requireEqual(t, "short queue with capacity", isJoinBacklog(500*time.Millisecond, 0.5), false)
+	requireEqual(t, "short queue without capacity", isJoinBacklog(500*time.Millisecond, 0.9), true)
 	requireEqual(t, "long queue", isJoinBacklog(time.Second, 0), true)
 	requireEqual(t, "no queue", isJoinBacklog(0, 0.9), false)
+}
+
+func TestOnlyLongStallsDelayAJoinersFirstFrame(t *testing.T) {
+	for stallMillis, expectedMillis := range map[int]int64{0: 0, 200: 0, 300: 200, 400: 400, 900: 900} {
+		requireEqual(t, "margin in ms", getJoinStallMargin(time.Duration(stallMillis)*time.Millisecond).Milliseconds(), expectedMillis)
+	}
 }

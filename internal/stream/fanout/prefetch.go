@@ -7,7 +7,7 @@ import (
 )
 
 // slotMemory has the addresses of a session's state. On a full core all of it has left the cache
-// between two runs. See journal/relay-levers.md.
+// between two runs. See journal/decisions/relay-levers.md.
 type slotMemory struct {
 	subscriber *scheduler.Subscriber
 	socket     socket.Memory

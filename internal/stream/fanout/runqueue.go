@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// priority orders the sessions that are ready to run. journal/write-schedule.md has the measurements.
+// priority orders the sessions that are ready to run. journal/decisions/write-schedule.md has the measurements.
 type priority uint8
 
 const (
@@ -31,7 +31,7 @@ const (
 	// urgentFrameAge leaves the rest of protocol.MaxFrameAge for a busy loop and the link.
 	urgentFrameAge = 700 * time.Millisecond
 	// maxDeferral is the wait after which priorityReduced is due. It lets reduced viewers absorb the seconds in which
-	// a core is slow. With a longer one they would take the wait for silence. See journal/frame-age-tail.md.
+	// a core is slow. With a longer one they would take the wait for silence. See journal/decisions/frame-age-tail.md.
 	maxDeferral = 150 * time.Millisecond
 	// earlyDeferral is longer by more than the interval between two planned writes, so a write that is not
 	// due never precedes a reduced viewer.

@@ -14,7 +14,7 @@ import (
 // standbyTimeout without a Ping closes a standby. Viewers send one every 5 s.
 const standbyTimeout = 30 * time.Second
 
-// revocationDelay keeps a standby open after its promise was revoked. A failover revokes the promises at the margin while
+// revocationDelay keeps a standby open after its standby reservation was revoked. A failover revokes the standby reservations at the margin while
 // their Resume messages are on their way, and those viewers may still fit.
 const revocationDelay = time.Second
 
@@ -30,19 +30,19 @@ const (
 	distantRoundTrip = 150 * time.Millisecond
 )
 
-var errPromiseRevoked = protocol.Errorf(protocol.CodeOverloaded, "this node no longer has room; try another")
+var errReservationRevoked = protocol.Errorf(protocol.CodeOverloaded, "this node no longer has capacity; try another")
 
 // paddingMessage is a WebSocket message of about three TCP segments.
 var paddingMessage = wsframe.AppendFrame(nil, ws.OpBinary, fmt.Appendf(nil, "%c%-3995s", protocol.TypePadding, "{}"))
 
 // standby is what a session in phaseStandby keeps for its Resume. Until then the session
-// has no scheduler, its reservation is a promise, and its stream is the engine's standbyStream.
+// has no scheduler, its reservation is for a failover, and its stream is the engine's standbyStream.
 type standby struct {
 	subscribe          *protocol.Subscribe
 	listener           *ListenerConfig
 	handshakeRoundTrip time.Duration
 	paddingBytes       int
-	// isExpiring is true once the session has seen that its promise is revoked. No Ping then extends its timeout.
+	// isExpiring is true once the session has seen that its standby reservation is revoked. No Ping then extends its timeout.
 	isExpiring bool
 }
 
@@ -68,7 +68,7 @@ func drawStandbyDelay(handshakeDelay, roundTrip time.Duration) time.Duration {
 func (s *session) startStandby(now time.Duration, request *standby) error {
 	byteRate := s.engine.findStream(request.subscribe.Match).getByteRate()
 	s.reservation.IsOptional = request.subscribe.SecondStandby
-	if err := s.engine.Controller.Promise(&s.reservation, request.subscribe.Relay, byteRate); err != nil {
+	if err := s.engine.Controller.ReserveStandby(&s.reservation, request.subscribe.Relay, byteRate); err != nil {
 		return err
 	}
 	request.subscribe.Token = "" // the largest field
@@ -88,7 +88,7 @@ func (s *session) maintainStandby(now time.Duration) {
 	case e.isDraining() || e.isClosed():
 		s.closeWithError(now, closedUnavailable, protocol.Errorf(protocol.CodeUnavailable, "node %s is stopping", e.nodeID))
 	case s.standby.isExpiring && now >= s.phaseTime+standbyTimeout:
-		s.closeWithError(now, closedUnavailable, errPromiseRevoked)
+		s.closeWithError(now, closedUnavailable, errReservationRevoked)
 	case now >= s.phaseTime+standbyTimeout:
 		s.closeWithError(now, closedStalled, protocol.Errorf(protocol.CodeUnavailable, "the standby sent no Ping for %v", standbyTimeout))
 	}
@@ -122,7 +122,7 @@ func (s *session) handleStandbyMessage(now time.Duration, data []byte) error {
 // one too many, or that is beyond full. The viewer closes its current connection before it sends Resume.
 func (s *session) reportMatchState() {
 	state, stream := protocol.StateHealthy, s.engine.findStream(s.standby.subscribe.Match)
-	if stream == nil && !s.engine.HasRoomForMatch() || !s.engine.status.Load().HasCPUHeadroom() ||
+	if stream == nil && !s.engine.HasCapacityForMatch() || !s.engine.status.Load().HasCPUHeadroom() ||
 		stream != nil && stream.status.Load().state == protocol.StateStarved {
 		state = protocol.StateStarved
 	}
@@ -155,8 +155,9 @@ func (s *session) activateStandby(now time.Duration, resume *protocol.Resume) er
 	return nil
 }
 
-// AnnouncePeer sends PeerAvailable once to every viewer that plays within peerAnnouncementDuration.
+// AnnouncePeer sends PeerAvailable once to every viewer that plays within peerAnnouncementDuration, and plans a rebalancing.
 func (e *Engine) AnnouncePeer() {
+	e.planRebalancing()
 	e.peerAnnouncementEnd.Store(int64(e.readClock() + peerAnnouncementDuration))
 }
 

@@ -43,11 +43,11 @@ func TestPromisedStandbyIsClosedUnaskedOnceANewViewerNeedsItsRoom(t *testing.T) 
 		f.sendSubscribe(Viewers, request).expectError(protocol.CodeOverloaded, "max_viewers")
 		idle := f.subscribe(Viewers, other)
 		f.subscribe(Viewers, protocol.Subscribe{})
-		newest.expectError(protocol.CodeOverloaded, "no longer has room")
+		newest.expectError(protocol.CodeOverloaded, "no longer has capacity")
 		idle.exchangePing()
 		oldest.sendMessage(&protocol.Resume{})
 		oldest.waitForState(protocol.StateHealthy)
-		idle.expectError(protocol.CodeOverloaded, "no longer has room")
+		idle.expectError(protocol.CodeOverloaded, "no longer has capacity")
 	})
 }
 

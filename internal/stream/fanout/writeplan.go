@@ -13,7 +13,7 @@ import (
 const maxPlannedHold = 75 * time.Millisecond
 
 // targetWriteAge is the age at which a planned write's first frame should be due. It leaves 12 ms of
-// 100 for the loop and a fast link. See journal/frame-age-tail.md.
+// 100 for the loop and a fast link. See journal/decisions/frame-age-tail.md.
 const targetWriteAge = 88 * time.Millisecond
 
 // arrivalAgeMemory is the number of frames over which writePlan.arrivalAge is averaged.

@@ -29,7 +29,7 @@ const (
 
 // budget keeps requested keyframes from costing fast viewers any frame. It limits their bytes,
 // and spaces them from all other keyframes by their transfer time in a fast link's spare
-// capacity. The zero value allows a whole burst. See journal/keyframe-requests.md.
+// capacity. The zero value allows a whole burst. See journal/decisions/keyframe-requests.md.
 type budget struct {
 	config protocol.StreamConfig
 	// expectedSize is a moving average of the keyframes' sizes.

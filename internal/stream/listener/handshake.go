@@ -84,7 +84,7 @@ func (s *Server) runHandshake(connection *net.TCPConn, config *Config) {
 }
 
 // growStack gives its goroutine the 16 KiB that a TLS handshake needs. The runtime would otherwise copy the
-// stack several times, when it is deep. See journal/tls-handshakes.md.
+// stack several times, when it is deep. See journal/decisions/tls-handshakes.md.
 //
 //go:noinline
 func growStack() {

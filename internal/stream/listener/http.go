@@ -21,12 +21,12 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// journal/replay-capacity.md has the measurements behind these values.
+// journal/decisions/replay-capacity.md has the measurements behind these values.
 const (
 	// A connection's request is refused while chunks wait this long. Those that have been served
 	// continue down to 2.6 Mbit/s for each response, so that newcomers do not stall them.
-	maxNewcomerDelay = 25 * time.Millisecond
-	maxAdmittedDelay = 200 * time.Millisecond
+	maxAdmissionDelay = 25 * time.Millisecond
+	maxAdmittedDelay  = 200 * time.Millisecond
 	// chunkDelaySampleCount makes that wait a median over half a second, which a burst does not raise.
 	chunkDelaySampleCount = int(500 * time.Millisecond / overload.UpdateInterval)
 	// maxReplayQueueDelay is maxQueueDelay for replays. Up to it, no planned write is late.
@@ -48,7 +48,7 @@ var errHandedOver = errors.New("the connection carries HTTP requests")
 
 // HTTPListener is a net.Listener for the connections on the viewers' listener whose first request is not
 // for protocol.SubscribePath. Their TLS handshakes are complete. Each request begins with CheckCapacity,
-// for a replay, or with WaitForTurn. It is safe for concurrent use.
+// for a replay, or with Acquire. It is safe for concurrent use.
 type HTTPListener struct {
 	server                                *Server
 	address                               net.Addr
@@ -91,10 +91,10 @@ func (l *HTTPListener) Close() error {
 // Addr implements net.Listener.
 func (l *HTTPListener) Addr() net.Addr { return l.address }
 
-// CheckCapacity reserves room until ctx ends, or returns a CodeOverloaded error. ctx is that of a
-// request on one of the connections, which is closed if subscribers need the room.
+// CheckCapacity reserves capacity until ctx ends, or returns a CodeOverloaded error. ctx is that of a
+// request on one of the connections, which is closed if subscribers need the capacity.
 func (l *HTTPListener) CheckCapacity(ctx context.Context) error {
-	connection, maxDelay := node.GetConnection(ctx).(*httpConn), maxNewcomerDelay
+	connection, maxDelay := node.GetConnection(ctx).(*httpConn), maxAdmissionDelay
 	if connection.isAdmitted {
 		maxDelay = maxAdmittedDelay
 	}
@@ -109,14 +109,14 @@ func (l *HTTPListener) CheckCapacity(ctx context.Context) error {
 	return nil
 }
 
-// WaitForTurn returns when the request that has ctx, which is not a replay, may use the CPU. Unlike a replay
-// it needs no spare room, so a full node can say that it is full. The first uses the turn of the key exchange.
-func (l *HTTPListener) WaitForTurn(ctx context.Context) error {
+// Acquire returns when the request that has ctx, which is not a replay, may use the CPU. Unlike a replay
+// it needs no spare capacity, so a full node can say that it is full. The first uses the turn of the key exchange.
+func (l *HTTPListener) Acquire(ctx context.Context) error {
 	connection := node.GetConnection(ctx).(*httpConn)
 	mustWait := connection.hasHadTurn
 	connection.isReplay, connection.hasHadTurn = false, true
 	l.requestCount.Add(1)
-	if mustWait && !l.requests.WaitForTurn() {
+	if mustWait && !l.requests.Acquire() {
 		return protocol.Errorf(protocol.CodeOverloaded, "node %s has no CPU for the request; retry with backoff", l.server.environment.NodeID)
 	}
 	return nil
@@ -129,7 +129,7 @@ func (l *HTTPListener) AbortRequest(ctx context.Context) { node.GetConnection(ct
 func (l *HTTPListener) WaitForCPU(ctx context.Context, byteCount int) error {
 	for ; byteCount > 0; byteCount -= replayChunkSize {
 		size := min(byteCount, replayChunkSize)
-		if l.chunkDelay.GetMedian() > maxChunkDelay || l.limiter.WaitN(ctx, size) != nil || !l.chunks.WaitForTurn() {
+		if l.chunkDelay.GetMedian() > maxChunkDelay || l.limiter.WaitN(ctx, size) != nil || !l.chunks.Acquire() {
 			return overload.ErrNoReplayCapacity
 		}
 		l.grantedBytes.Add(uint64(size))
@@ -150,7 +150,7 @@ func (l *HTTPListener) SetRate(byteRate float64) {
 
 // GetSpareRate returns the bytes per second that a new replay could share.
 func (l *HTTPListener) GetSpareRate() int64 {
-	return int64(float64(l.limiter.Limit()) * max(1-utilization.GetRatio(l.chunkDelay.GetMedian(), maxNewcomerDelay), 0))
+	return int64(float64(l.limiter.Limit()) * max(1-utilization.GetRatio(l.chunkDelay.GetMedian(), maxAdmissionDelay), 0))
 }
 
 // handOverHTTP reads the start of the request. Unless it returns an error, the handshake reads that again.

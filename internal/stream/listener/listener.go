@@ -154,7 +154,7 @@ func (s *Server) acceptConnections(listener *net.TCPListener, config *Config) {
 	for count := 1; ; count++ {
 		// Connections wait in the kernel's backlog, where they cost no CPU time and their clients do not retry.
 		if config.IsPublic && count%(acceptBatchSize*s.environment.CoreCount) == 0 {
-			s.keyExchanges.WaitForTurn()
+			s.keyExchanges.Acquire()
 		}
 		connection, err := listener.AcceptTCP()
 		if errors.Is(err, net.ErrClosed) {

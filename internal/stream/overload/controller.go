@@ -1,6 +1,6 @@
-// Package overload decides whom a relay admits, whom it promises room, and who must leave. It does no I/O
+// Package overload decides whom a relay admits, for whom it reserves capacity, and who must leave. It does no I/O
 // and reads no clock: its caller supplies the time and the measurements. docs/overload.md describes the
-// behavior, and journal/overload-controller.md has the measurements behind the constants.
+// behavior, and journal/decisions/overload-controller.md has the measurements behind the constants.
 //
 // Subscribers, standbys and replays hold reservations (reservation.go). Their sum over a resource's
 // capacity is its utilization. A capacity is declared in Limits, or measured (cpu.go, supply.go, uplink.go,
@@ -26,7 +26,7 @@ const (
 	// A measured resource carries headroom times the load at which it is full. The difference drains
 	// the bursts of keyframes and joins, and keeps the error of an estimate from shedding anybody.
 	headroom = 1.2
-	// Viewers that fail over, with a promise or without, may use half of the headroom. So the noise of
+	// Viewers that fail over, with a standby reservation or without, may use half of the headroom. So the noise of
 	// an estimate neither costs them frames nor makes standbys redial.
 	failoverLimit = (1 + headroom) / 2
 	// shedInterval lets the median of a queue's delay show the effect of one shedding before the next.
@@ -174,7 +174,7 @@ func (c *Controller) Update(now time.Duration, sample Sample) {
 	if uplinkDelay >= lastingDelay {
 		c.relieveUplink()
 	}
-	c.reclaimRoom()
+	c.reclaimCapacity()
 }
 
 func (c *Controller) isOverloaded() bool { return c.now < c.recoveredAt }

@@ -68,7 +68,7 @@ func TestBurstIsAdmittedUpToEachLimit(t *testing.T) {
 	}
 }
 
-// TestPromisesHoldForTheFailureOfAnyOneRelay also checks that promises take no room from new viewers.
+// TestPromisesHoldForTheFailureOfAnyOneRelay also checks that standby reservations take no capacity from new viewers.
 func TestPromisesHoldForTheFailureOfAnyOneRelay(t *testing.T) {
 	const limit = 50
 	for seed := range uint64(200) {
@@ -89,17 +89,17 @@ func TestPromisesHoldForTheFailureOfAnyOneRelay(t *testing.T) {
 					viewers = viewers[1:]
 				}
 			default:
-				if c.Promise(r, relay, 0) == nil {
+				if c.ReserveStandby(r, relay, 0) == nil {
 					standbys[relay] = append(standbys[relay], r)
 				}
 			}
 		}
-		promised := slices.DeleteFunc(standbys["0"], (*Reservation).IsRevoked)
-		requireBetween(t, "reported standbys", c.CountStandbys()["0"], len(promised), len(promised))
-		for _, r := range promised {
+		reserved := slices.DeleteFunc(standbys["0"], (*Reservation).IsRevoked)
+		requireBetween(t, "reported standbys", c.CountStandbys()["0"], len(reserved), len(reserved))
+		for _, r := range reserved {
 			testenv.RequireNoError(t, c.Admit(r, ResumingViewer, 0))
 		}
-		requireBetween(t, "viewers after the failure", c.GetStatus().ViewerCount, len(viewers)+len(promised), limit)
+		requireBetween(t, "viewers after the failure", c.GetStatus().ViewerCount, len(viewers)+len(reserved), limit)
 		requireBetween(t, "revoked viewers", countRevoked(viewers), 0, 0)
 	}
 }
@@ -108,7 +108,7 @@ func TestEachRelayIsPromisedAllOfTheRoom(t *testing.T) {
 	c := New(Limits{ViewerCount: 100})
 	admitViewers(c, NewViewer, 70)
 	for _, relay := range []string{"a", "b", ""} {
-		admitUntilRefused(func(r *Reservation) error { return c.Promise(r, relay, 0) })
+		admitUntilRefused(func(r *Reservation) error { return c.ReserveStandby(r, relay, 0) })
 	}
 	admitViewers(c, NewViewer, 10)
 	if counts, expected := c.CountStandbys(), map[string]int{"a": 20, "b": 20, "": 20}; !maps.Equal(counts, expected) {
@@ -126,7 +126,7 @@ func TestReplaysYieldDescriptorsToStandbysAndBothToViewers(t *testing.T) {
 	admitViewers(c, NewViewer, 30)
 	requireBetween(t, "revoked of the newest replays", countRevoked(replays[70:]), 30, 30)
 	standbys := admitUntilRefused(func(r *Reservation) error {
-		return c.Promise(r, strconv.Itoa(c.GetStatus().StandbyCount%3), 0)
+		return c.ReserveStandby(r, strconv.Itoa(c.GetStatus().StandbyCount%3), 0)
 	})
 	requireBetween(t, "standbys", len(standbys), 70, 70)
 	requireBetween(t, "revoked replays", countRevoked(replays), 100, 100)
@@ -150,7 +150,7 @@ func TestReplaysYieldMemoryAndEgress(t *testing.T) {
 func TestRippleOfTheBitrateRevokesNoPromise(t *testing.T) {
 	c := New(Limits{EgressRate: 100 * DefaultByteRate})
 	viewers := admitViewers(c, NewViewer, 70)
-	standbys := admitUntilRefused(func(r *Reservation) error { return c.Promise(r, "a", 0) })
+	standbys := admitUntilRefused(func(r *Reservation) error { return c.ReserveStandby(r, "a", 0) })
 	for _, step := range []struct{ percent, revokedCount int }{{104, 0}, {110, 4}} {
 		for _, r := range viewers {
 			c.SetByteRate(r, DefaultByteRate*int64(step.percent)/100)

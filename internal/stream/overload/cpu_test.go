@@ -237,7 +237,7 @@ func TestUnusedReservationsOfAPlayingAudienceCostAFastMachineNoCapacity(t *testi
 	requireBetween(t, "utilization", c.GetStatus().Utilizations[CPU], busyShare, 1.04*busyShare)
 }
 
-// The costs are those of journal/relay-levers.md. An error here revokes the standbys that a failover needs.
+// The costs are those of journal/decisions/relay-levers.md. An error here revokes the standbys that a failover needs.
 func TestJoinsDoNotInflateTheCostOfViewers(t *testing.T) {
 	m := machine{writeCost: 13e-6, handshakeCost: 1900e-6, videoCost: 170e-6, interruptCost: 220e-6}
 	m.Controller = New(Limits{CoreCount: 1})

@@ -72,6 +72,9 @@ func (c *Controller) UpdateDownlink(now time.Duration, sources []Source) (baseOn
 // subtractStalls returns sources without the delay that the relay's own stalls explain.
 func (c *Controller) subtractStalls(now time.Duration, sources []Source) []Source {
 	stallTime := c.supply.stallTime
+	if c.supply.isDiminished() { // the core that reads a source can stall alone
+		stallTime = c.supply.predictStallTime()
+	}
 	if c.sumSubscribers().descriptorCount > 0 { // a stall that has just ended may precede the next Update
 		stallTime += max(now-c.now-2*UpdateInterval, 0)
 	}
@@ -83,9 +86,9 @@ func (c *Controller) subtractStalls(now time.Duration, sources []Source) []Sourc
 	return sources
 }
 
-// HasRoomForMatch reports whether a relay with matchCount matches may start one for a subscriber that has another
+// HasCapacityForMatch reports whether a relay with matchCount matches may start one for a subscriber that has another
 // source. When every relay is starved, subscribers try one after another, and each attempt would start one more pull.
-func (c *Controller) HasRoomForMatch(matchCount int) bool {
+func (c *Controller) HasCapacityForMatch(matchCount int) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return !c.downlink.isLagging && utilization.GetRatio(float64(matchCount+1), c.downlink.matchLimit.get(c.now)) <= 1

@@ -44,27 +44,27 @@ func TestOnlyACommonQueueThatHoldsMatchesBackCostsALayer(t *testing.T) {
 func TestFullDownlinkGivesUpLayersGraduallyAndRestoresThem(t *testing.T) {
 	c, now := New(Limits{}), new(time.Duration)
 	baseOnlyCount := updateDownlink(c, now, DownlinkInterval, heldBack, 40, 100)
-	if baseOnlyCount > 0 || c.HasRoomForMatch(100) {
+	if baseOnlyCount > 0 || c.HasCapacityForMatch(100) {
 		t.Fatalf("at the first lag, %d matches lose T1; expected only congestion", baseOnlyCount)
 	}
 	baseOnlyCount = updateDownlink(c, now, 3*time.Second, heldBack, 40, 100)
 	requireBetween(t, "matches without T1", baseOnlyCount, 20, 50)
 	requireBetween(t, "utilization", c.GetStatus().Utilizations[Downlink], 0.2, 0.5)
 	updateDownlink(c, now, 10*time.Second, heldBack, 40, 100)
-	if status := c.GetStatus(); status.State != Open || status.GetUtilization() > 0 || c.HasRoomForMatch(100) {
-		t.Fatalf("status without any T1 = %+v; expected room only for viewers of the present matches", status)
+	if status := c.GetStatus(); status.State != Open || status.GetUtilization() > 0 || c.HasCapacityForMatch(100) {
+		t.Fatalf("status without any T1 = %+v; expected capacity only for viewers of the present matches", status)
 	}
 	requireBetween(t, "matches without T1", updateDownlink(c, now, 12*time.Second, Source{}, 0, 100), 0, 0)
-	if !c.HasRoomForMatch(100) || c.HasRoomForMatch(110) {
-		t.Fatal("6 s after the congestion, expected room for a few more matches")
+	if !c.HasCapacityForMatch(100) || c.HasCapacityForMatch(110) {
+		t.Fatal("6 s after the congestion, expected capacity for a few more matches")
 	}
 }
 
 func TestNewMatchesThatCannotConnectDoNotHideTheCongestion(t *testing.T) {
 	c := New(Limits{})
 	c.UpdateDownlink(0, append(slices.Repeat([]Source{heldBack}, 10), slices.Repeat([]Source{{Lag: time.Second}}, 30)...))
-	if c.HasRoomForMatch(40) {
-		t.Fatal("a relay whose matches all lag has room for another")
+	if c.HasCapacityForMatch(40) {
+		t.Fatal("a relay whose matches all lag has capacity for another")
 	}
 }
 
@@ -73,12 +73,12 @@ func TestRelayWithFewMatchesTakesNoMoreWhileMostWait(t *testing.T) {
 	for _, test := range []struct {
 		source                    Source
 		affectedCount, matchCount int
-		hasRoom                   bool
+		hasCapacity               bool
 	}{{heldBack, 0, 0, true}, {heldBack, 3, 6, true}, {heldBack, 4, 6, false}, {queued, 4, 6, false}} {
 		c := New(Limits{})
 		updateDownlink(c, new(time.Duration), DownlinkInterval, test.source, test.affectedCount, test.matchCount)
-		if c.HasRoomForMatch(test.matchCount) != test.hasRoom {
-			t.Errorf("HasRoomForMatch is wrong for %+v", test)
+		if c.HasCapacityForMatch(test.matchCount) != test.hasCapacity {
+			t.Errorf("HasCapacityForMatch is wrong for %+v", test)
 		}
 	}
 }
@@ -105,9 +105,9 @@ func TestOneSlowParentIsNoFullDownlink(t *testing.T) {
 			c.Update(now, Sample{})
 			baseOnlyCount = c.UpdateDownlink(now, sources)
 		}
-		hasRoom := c.HasRoomForMatch(len(sources))
-		if (baseOnlyCount > 0) != test.isCongested || hasRoom == test.isCongested {
-			t.Errorf("%s: %d matches lose T1, and HasRoomForMatch is %v", name, baseOnlyCount, hasRoom)
+		hasCapacity := c.HasCapacityForMatch(len(sources))
+		if (baseOnlyCount > 0) != test.isCongested || hasCapacity == test.isCongested {
+			t.Errorf("%s: %d matches lose T1, and HasCapacityForMatch is %v", name, baseOnlyCount, hasCapacity)
 		}
 	}
 }
@@ -116,8 +116,8 @@ func TestMatchWithoutAFrameCountsAsNoParent(t *testing.T) {
 	slow, healthy := Source{Parent: "origin-0", Lag: time.Second}, Source{Parent: "origin-1"}
 	connecting := Source{Lag: time.Second}
 	for name, test := range map[string]struct {
-		sources []Source
-		hasRoom bool
+		sources     []Source
+		hasCapacity bool
 	}{
 		"one of two parents is slow": {[]Source{slow, slow, healthy, connecting}, true},
 		"the only parent is slow":    {[]Source{slow, slow, {}}, false},
@@ -125,8 +125,8 @@ func TestMatchWithoutAFrameCountsAsNoParent(t *testing.T) {
 	} {
 		c := New(Limits{})
 		c.UpdateDownlink(0, test.sources)
-		if hasRoom := c.HasRoomForMatch(len(test.sources)); hasRoom != test.hasRoom {
-			t.Errorf("%s: HasRoomForMatch = %v; expected %v", name, hasRoom, test.hasRoom)
+		if hasCapacity := c.HasCapacityForMatch(len(test.sources)); hasCapacity != test.hasCapacity {
+			t.Errorf("%s: HasCapacityForMatch = %v; expected %v", name, hasCapacity, test.hasCapacity)
 		}
 	}
 }

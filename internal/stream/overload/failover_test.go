@@ -32,7 +32,7 @@ func TestCPUKeepsEveryStandbyAndRefusesOnlyTheSurplusAtItsResume(t *testing.T) {
 		m.advance(30*time.Second, 200, capacity*8/10)
 		standbys := make([]Reservation, len(m.viewers))
 		for index := range standbys {
-			if err := m.Promise(&standbys[index], "a", 0); err != nil {
+			if err := m.ReserveStandby(&standbys[index], "a", 0); err != nil {
 				t.Fatalf("standby %d of %d: %v", index, len(standbys), err)
 			}
 		}
@@ -46,7 +46,7 @@ func TestCPUKeepsEveryStandbyAndRefusesOnlyTheSurplusAtItsResume(t *testing.T) {
 			}
 		}
 		requireBetween(t, "viewers after the failover", viewerCount, m.getCapacity(250*time.Millisecond), capacity*3/2)
-		if status := m.GetStatus(); status.HasCPUHeadroom() || m.Promise(new(Reservation), "b", 0) == nil {
+		if status := m.GetStatus(); status.HasCPUHeadroom() || m.ReserveStandby(new(Reservation), "b", 0) == nil {
 			t.Fatalf("status = %+v; expected no headroom, and no new standby", status)
 		}
 	})
@@ -56,13 +56,13 @@ func TestSecondStandbysYieldToFirstOnesAndAreRevokedFirst(t *testing.T) {
 	c := New(Limits{ViewerCount: 10})
 	optional := admitUntilRefused(func(r *Reservation) error {
 		r.IsOptional = true
-		return c.Promise(r, "a", 0)
+		return c.ReserveStandby(r, "a", 0)
 	})
 	requireBetween(t, "second standbys", len(optional), 10, 10)
 	first := make([]*Reservation, 6)
 	for index := range first {
 		first[index] = new(Reservation)
-		if err := c.Promise(first[index], "a", 0); err != nil {
+		if err := c.ReserveStandby(first[index], "a", 0); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -32,11 +32,11 @@ func (d demand) addViewer(viewer demand) demand {
 	return d.add(viewer, 1)
 }
 
-// Reservation is the room of one connection or replay request. Its zero value holds none.
+// Reservation is the capacity of one connection or replay request. Its zero value holds none.
 type Reservation struct {
 	// OnRevoke may be nil. It must neither block nor call the controller.
 	OnRevoke func()
-	// IsOptional makes a promise yield to the others of its relay. It must be set before Promise.
+	// IsOptional makes a standby reservation yield to the others of its relay. It must be set before ReserveStandby.
 	IsOptional bool
 
 	isRevoked, shouldMove atomic.Bool
@@ -48,7 +48,7 @@ type Reservation struct {
 	probationEnd time.Duration
 }
 
-// IsRevoked reports whether the controller has taken the room back. The holder must then close its connection.
+// IsRevoked reports whether the controller has taken the capacity back. The holder must then close its connection.
 func (r *Reservation) IsRevoked() bool { return r.isRevoked.Load() }
 
 // account is a set of reservations.

@@ -6,13 +6,13 @@ import (
 	"tuvalo.example/spectator/internal/node/utilization"
 )
 
-// journal/stalling-relay.md has the measurements behind these values.
+// journal/decisions/stalling-relay.md has the measurements behind these values.
 const (
 	// A node with a diminished CPU asks viewers to move down to migrationTarget, which leaves time to catch up after a stall.
 	migrationTarget = 0.8
 	// One batch has a migrationBatchDivisor-th of the viewers at most.
 	migrationBatchDivisor = 4
-	// If most of a batch is still here after migrationTimeout, other relays have no room. Each request
+	// If most of a batch is still here after migrationTimeout, other relays have no capacity. Each request
 	// then causes only handshakes, so none is made for migrationBackoff.
 	migrationTimeout = 1500 * time.Millisecond
 	migrationBackoff = 10 * time.Second

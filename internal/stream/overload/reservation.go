@@ -9,7 +9,7 @@ import (
 const (
 	// DefaultByteRate is 2.5 Mbit/s. It is assumed while the node knows no stream's rate.
 	DefaultByteRate = 312_500
-	// A measured bitrate ripples by rateRipple within a GOP, which must not revoke a promise during a failover.
+	// A measured bitrate ripples by rateRipple within a GOP, which must not revoke a standby reservation during a failover.
 	rateRipple = 1.04
 	// Child relays may use relayDescriptorRatio times Limits.DescriptorCount.
 	relayDescriptorRatio = 1.06
@@ -30,7 +30,7 @@ const (
 	ChildRelay
 )
 
-// Admit gives r the room of a subscriber that receives byteRate bytes per second, or returns a CodeOverloaded
+// Admit gives r the capacity of a subscriber that receives byteRate bytes per second, or returns a CodeOverloaded
 // error. Only the CPU can refuse a standby. A byteRate of 0 means that of the mean subscriber.
 func (c *Controller) Admit(r *Reservation, class Class, byteRate int64) error {
 	c.mutex.Lock()
@@ -50,11 +50,11 @@ func (c *Controller) Admit(r *Reservation, class Class, byteRate int64) error {
 		r.probationEnd = c.now + probationTime
 	}
 	c.insert(r, target, needed)
-	c.reclaimRoom()
+	c.reclaimCapacity()
 	return nil
 }
 
-// findRefusal returns the resource that has no room for a subscriber of class beside load.
+// findRefusal returns the resource that has no capacity for a subscriber of class beside load.
 func (c *Controller) findRefusal(class Class, load, needed demand) (resource Resource, isRefused bool) {
 	switch {
 	case class == ChildRelay:
@@ -89,9 +89,9 @@ func (c *Controller) getViewerDemand(byteRate int64) demand {
 	return demand{viewerCount: 1, sessionCount: 1, descriptorCount: 1, byteRate: byteRate}
 }
 
-// Promise is Admit for the standby of a viewer of relay. It succeeds if all standbys that name relay would
+// ReserveStandby is Admit for the standby of a viewer of relay. It succeeds if all standbys that name relay would
 // fit at once, or if the node is open and only its CPU might not suffice.
-func (c *Controller) Promise(r *Reservation, relay string, byteRate int64) error {
+func (c *Controller) ReserveStandby(r *Reservation, relay string, byteRate int64) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	standbys, needed := c.getStandbyAccount(relay), c.getViewerDemand(byteRate)
@@ -111,7 +111,7 @@ func (c *Controller) Promise(r *Reservation, relay string, byteRate int64) error
 	if !r.IsOptional && oldestOptional != nil {
 		standbys.members.MoveBefore(r.element, oldestOptional)
 	}
-	c.reclaimRoom()
+	c.reclaimCapacity()
 	return nil
 }
 
@@ -144,7 +144,7 @@ func (c *Controller) SetByteRate(r *Reservation, byteRate int64) {
 	}
 }
 
-// Release returns r's room, if it holds any.
+// Release returns r's capacity, if it holds any.
 func (c *Controller) Release(r *Reservation) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -156,7 +156,7 @@ func (c *Controller) Release(r *Reservation) {
 func (c *Controller) AdmitReplay(connection, request *Reservation) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.hasReplayRoom(1) || c.getReplayRate() == 0 {
+	if !c.hasReplayCapacity(1) || c.getReplayRate() == 0 {
 		return ErrNoReplayCapacity
 	}
 	if connection.account == nil {
@@ -170,8 +170,8 @@ func (c *Controller) AdmitReplay(connection, request *Reservation) error {
 var ErrNoReplayCapacity = protocol.Errorf(protocol.CodeOverloaded,
 	"this node has no capacity left for replays; try another")
 
-// hasReplayRoom reports whether the replays fit, with extraCount more connections and requests.
-func (c *Controller) hasReplayRoom(extraCount int64) bool {
+// hasReplayCapacity reports whether the replays fit, with extraCount more connections and requests.
+func (c *Controller) hasReplayCapacity(extraCount int64) bool {
 	extra := demand{descriptorCount: c.standbyCount + extraCount, memoryBytes: extraCount * replayRequestMemory}
 	utilizations := c.getUtilizations(c.sumSubscribers().add(c.replays.total, 1).add(extra, 1))
 	return max(utilizations[Descriptors], utilizations[Memory]) <= 1
@@ -192,8 +192,8 @@ func (c *Controller) getReplayRate() float64 {
 	return max(byteRate, 0)
 }
 
-// reclaimRoom revokes the newest standbys and replays that no longer fit.
-func (c *Controller) reclaimRoom() {
+// reclaimCapacity revokes the newest standbys and replays that no longer fit.
+func (c *Controller) reclaimCapacity() {
 	for _, standbys := range c.standbys {
 		for newest := standbys.getNewest(); newest != nil; newest = standbys.getNewest() {
 			others := c.sumAfterFailure(standbys).add(newest.demand, -1)
@@ -206,7 +206,7 @@ func (c *Controller) reclaimRoom() {
 			c.revocationCount++
 		}
 	}
-	for c.replays.getNewest() != nil && !c.hasReplayRoom(0) {
+	for c.replays.getNewest() != nil && !c.hasReplayCapacity(0) {
 		c.revoke(c.replays.getNewest())
 	}
 }

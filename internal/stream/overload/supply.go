@@ -7,7 +7,7 @@ import (
 	"tuvalo.example/spectator/internal/node/utilization"
 )
 
-// journal/stalling-relay.md has the measurements behind these values.
+// journal/decisions/stalling-relay.md has the measurements behind these values.
 const (
 	// maxLostShare keeps utilizations finite.
 	maxLostShare = 0.95

@@ -134,7 +134,7 @@ func TestRequestsToMoveStopWhileViewersFindNoRoom(t *testing.T) {
 func TestDiminishedCPUKeepsOnlyTheStandbysThatFit(t *testing.T) {
 	h := newHost(400)
 	for range 1000 {
-		_ = h.Promise(new(Reservation), "a", 0)
+		_ = h.ReserveStandby(new(Reservation), "a", 0)
 	}
 	requireBetween(t, "standbys", h.GetStatus().StandbyCount, 1000, 1000)
 	h.lostShare = 0.6
@@ -169,4 +169,16 @@ func TestOwnStallsAreNoPolicer(t *testing.T) {
 	n.advance(10*time.Second, 0)
 	requireBetween(t, "estimate", n.getEstimate(), 0, 0)
 	requireBetween(t, "shed viewers", n.shedCount, 0, 0)
+}
+
+func TestWithheldTimeWithoutALateTimerIsNoCongestionOfTheDownlink(t *testing.T) {
+	sources := slices.Repeat([]Source{{Parent: "a", QueueDelay: 300 * time.Millisecond, Lag: 500 * time.Millisecond}}, 20)
+	for lostShare, expectsRoom := range map[float64]bool{0.1: false, 0.5: true} {
+		h := newHost(100)
+		h.lostShare = lostShare
+		h.advance(5 * time.Second)
+		if h.UpdateDownlink(h.now, sources); h.HasCapacityForMatch(len(sources)) != expectsRoom {
+			t.Errorf("at a lost share of %v, HasCapacityForMatch is %v; expected %v", lostShare, !expectsRoom, expectsRoom)
+		}
+	}
 }

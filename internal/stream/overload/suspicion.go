@@ -6,7 +6,7 @@ import (
 	"tuvalo.example/spectator/internal/node/utilization"
 )
 
-// journal/bp5-public-link-beside-private-network.md has the measurements behind these values.
+// journal/bugs/bp5-public-link-beside-private-network.md has the measurements behind these values.
 const (
 	// A policer is suspected after minSuspectWindowCount windows in a row in which most viewers had unqueued losses.
 	minSuspectWindowCount = 2

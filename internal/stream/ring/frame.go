@@ -12,7 +12,7 @@ import (
 const (
 	// maxKeyframeChunkDataSize is half of a TLS record, which takes 1 s at
 	// 64 kbit/s. Other frames go only to links that carried a keyframe in time, so
-	// their chunks are as large as possible (journal/chunked-or-whole-frames.md).
+	// their chunks are as large as possible (journal/decisions/chunked-or-whole-frames.md).
 	maxKeyframeChunkDataSize = 8150
 	// minKeyframeChunkCount lets a link be measured within one keyframe at any bitrate.
 	minKeyframeChunkCount = 4

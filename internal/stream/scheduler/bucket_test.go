@@ -13,7 +13,7 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// The two viewers differ only in the size of their token bucket. journal/bp2-late-frames.md has the argument for any sender.
+// The two viewers differ only in the size of their token bucket. journal/bugs/bp2-late-frames.md has the argument for any sender.
 func TestOnlyDeadlinePreventsALateFrameAtTheEndOfABurst(t *testing.T) {
 	t.Parallel()
 	stream := recordStream(streamOptions{duration: 12 * time.Second})

@@ -27,7 +27,7 @@ func (s *Subscriber) isEvidentlySlow() bool {
 }
 
 // getBackfillTime returns how long TCP's slow start takes for the stream from frame on, if that is a child
-// relay's first, and otherwise 0. Frames that expire meanwhile only delay the others (journal/site-loss.md).
+// relay's first, and otherwise 0. Frames that expire meanwhile only delay the others (journal/decisions/site-loss.md).
 func (s *Subscriber) getBackfillTime(now time.Duration, frame *ring.Frame) time.Duration {
 	if !s.relay || s.link.SentBytes > 0 {
 		return 0
@@ -35,8 +35,8 @@ func (s *Subscriber) getBackfillTime(now time.Duration, frame *ring.Frame) time.
 	return s.transport.getSlowStartTime(int(s.streamRate * (now - frame.CaptureTime).Seconds()))
 }
 
-// isNextToHole reports whether a new joiner's keyframe belongs to a GOP that the ring holds only in part.
-func (s *Subscriber) isNextToHole(snapshot *ring.Snapshot, keyframe *ring.Frame) bool {
+// isInPartialGOP reports whether a new joiner's keyframe belongs to a GOP that the ring holds only in part.
+func (s *Subscriber) isInPartialGOP(snapshot *ring.Snapshot, keyframe *ring.Frame) bool {
 	if keyframe.Sequence == 1 || keyframe.CaptureTime >= s.startTime+s.tuning.MoveTime {
 		return false
 	}

@@ -42,6 +42,9 @@ func (s *Subscriber) getMargin(now time.Duration, frame *ring.Frame) (margin tim
 	case s.state == stateFull && now-link.RemeasureTime > s.tuning.RemeasureMarginTime:
 		// Only a slowdown can make the prediction wrong, so no margin may cost a frame.
 		return 0, byteRate
+	case s.state == stateProbing && s.slowTime <= s.tuning.KeepUpLag && s.isNearPathIdle():
+		// The first loss of a nearby joiner overstates RecoveryTime, and that margin would cost it its cached GOP.
+		return link.Jitter + byteMargin, byteRate
 	case s.state == stateProbing && s.started && s.slowTime > s.tuning.KeepUpLag && link.WasIdle(now):
 		// The link is idle, and only this write can show that a stall has ended.
 		return link.Jitter + byteMargin/2 + min(link.RoundTrip, s.tuning.MaxSlack+link.RecoveryTime), byteRate
@@ -71,9 +74,9 @@ func (s *Subscriber) arrivesInTime(now time.Duration, frame *ring.Frame) bool {
 	return transferEnd+margin <= s.getExpiryTime(frame)
 }
 
-// survivesBurstEnd reports whether the rest of frame, sent now, is in time although the measured rate
+// isOnTimeAfterBurst reports whether the rest of frame, sent now, is in time although the measured rate
 // ends with a token bucket's burst, or although the queue overflows and all of it is sent twice.
-func (s *Subscriber) survivesBurstEnd(now time.Duration, frame *ring.Frame) bool {
+func (s *Subscriber) isOnTimeAfterBurst(now time.Duration, frame *ring.Frame) bool {
 	byteRate := s.tuning.MinBucketRateRatio * s.streamRate
 	if s.hasOutlastedBurst() {
 		byteRate = max(byteRate, s.link.SustainedRate/2)
@@ -81,11 +84,19 @@ func (s *Subscriber) survivesBurstEnd(now time.Duration, frame *ring.Frame) bool
 	return now+estimator.DivideByRate(s.countQueuedBytes()+s.countRemainingBytes(frame), byteRate)+s.tuning.MaxSlack < s.getExpiryTime(frame)
 }
 
-// needsDeadline reports whether a token bucket or a retransmission can make frame late. Otherwise only
-// a slowdown can, and frame has no protocol.Deadline, so that an outage does not cost a connection.
+// hasRecentAck reports whether the subscriber is known to have received bytes within MaxAckAge before frame's
+// capture. An idle link gets no acknowledgements, so it may otherwise have been in an outage for longer.
+func (s *Subscriber) hasRecentAck(frame *ring.Frame) bool {
+	return s.link.LastArrival-s.link.RoundTrip/2 > frame.CaptureTime-s.tuning.MaxAckAge
+}
+
+// needsDeadline reports whether a token bucket, a retransmission or an unnoticed outage can make frame late. Otherwise
+// only a new slowdown can, and frame has no protocol.Deadline, so that an outage does not cost a connection.
 func (s *Subscriber) needsDeadline(now time.Duration, frame *ring.Frame) bool {
-	// A link that is measured as slow passes no burst. survivesBurstEnd covers it down to MinBucketRateRatio.
-	isMeasuredSlow := s.state == stateReduced && s.link.HasRateSample() && s.isSlow() &&
-		s.link.Rate > s.tuning.MinBucketRateRatio*s.streamRate
-	return !s.relay && (!s.hasOutlastedBurst() && !isMeasuredSlow || s.transport.isLossy() || !s.survivesBurstEnd(now, frame))
+	// A link that is measured as slow passes no burst. isOnTimeAfterBurst covers it down to MinBucketRateRatio.
+	// Its queue may still be short, and the first overflow can cost a retransmission timeout.
+	isPredictable := s.hasOutlastedBurst() || s.state == stateReduced && s.link.HasRateSample() && s.isSlow() &&
+		s.link.Rate > s.tuning.MinBucketRateRatio*s.streamRate && s.hasDeepQueue()
+	mayLosePackets := s.transport.isLossy() || s.transport.hasMissedSegment && s.state != stateFull
+	return !s.relay && (!isPredictable || mayLosePackets || !s.hasRecentAck(frame) || !s.isOnTimeAfterBurst(now, frame))
 }

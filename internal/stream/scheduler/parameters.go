@@ -55,6 +55,8 @@ type Parameters struct {
 	// Any link carries a still picture in state full. After its end, margins apply for RemeasureMarginTime,
 	// in which a slow link leaves that state.
 	RemeasureMarginTime time.Duration
+	// A prediction for a frame needs an acknowledgement of bytes that arrived at most MaxAckAge before its capture.
+	MaxAckAge time.Duration
 	// When a token bucket is empty, its link is assumed to have at least MinBucketRateRatio of the stream's rate.
 	MinBucketRateRatio float64
 	// A slow link's deadlines rely on at most MaxRiseRatio of its sustained rate.
@@ -117,6 +119,7 @@ var DefaultParameters = Parameters{
 	BurstRoundTrips:     5,
 	MinCachedSlack:      330 * time.Millisecond,
 	RemeasureMarginTime: 4 * time.Second,
+	MaxAckAge:           900 * time.Millisecond,
 	MinBucketRateRatio:  0.25,
 	MaxRiseRatio:        1.3,
 

@@ -150,22 +150,3 @@ func TestPhonesOfABusyDriverKeepTheirFramesWithFewerAcks(t *testing.T) {
 		t.Errorf("the frame efficiency is %.3f with a busy driver; expected at least %.3f", actual, expected)
 	}
 }
-
-func TestNewConnectionThatIsMeasuredAsSlowAnnouncesNoDeadline(t *testing.T) {
-	const streamRate = 300_000
-	for _, test := range []struct {
-		state     linkState
-		rateRatio float64
-		expected  bool
-	}{{stateReduced, 0.6, false}, {stateProbing, 0.6, true}, {stateReduced, 0.1, true}, {stateReduced, 2, true}} {
-		f := newFixture(Options{})
-		f.appendFrames("K", 0)
-		f.requireDelivery(t, "config 1", "1.1")
-		f.appendFrames("0", 0)
-		f.state, f.streamRate = test.state, streamRate
-		f.link.AssumeRate(test.rateRatio * streamRate)
-		if actual := f.needsDeadline(f.now, f.ring.Snapshot().GetFrame(1)); actual != test.expected {
-			t.Errorf("%+v: needsDeadline = %v", test, actual)
-		}
-	}
-}

@@ -62,7 +62,7 @@ func (s *Subscriber) findDropReason(now time.Duration, snapshot *ring.Snapshot, 
 		return DropMissingReference, true
 	case now+s.getBackfillTime(now, frame) >= s.getExpiryTime(frame):
 		return DropDeadline, true
-	case s.isJoining() && s.isNextToHole(snapshot, frame):
+	case s.isJoining() && s.isInPartialGOP(snapshot, frame):
 		return DropKeyframeSkip, true
 	case s.state != stateReduced && !s.isJoining():
 		// While a late keyframe waited for its expiry, the next one of a very short GOP would become late too.

@@ -173,7 +173,7 @@ func (s *simulation) runConnection(now, end time.Duration) time.Duration {
 	s.subscriber.Init(now, options)
 	s.subscriber.SetDriverBusy(s.isDriverBusy)
 	s.subscriber.SetPreviousRate(s.getResumeKbps())
-	s.client.level, s.client.heardTime = protocol.LevelFull, Never
+	s.client.level, s.client.lastMessageTime = protocol.LevelFull, Never
 	s.recordMessage(now + s.link.RTT/2)
 	s.downlink, s.uplink, s.pendingAck = pipe{Connection: s.path.Connect(now)}, pipe{Connection: s.reversePath.Connect(now)}, protocol.Ack{}
 	s.wakeTime, s.statusTime = now, now+statusInterval

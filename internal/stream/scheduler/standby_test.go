@@ -22,20 +22,20 @@ type standbyClient struct {
 	level   protocol.DeliveryLevel
 	peakGap time.Duration
 	// pingTime is when the standby's relay answers a silence, and pongTime when that answer arrives.
-	heardTime, pingTime, pongTime time.Duration
+	lastMessageTime, pingTime, pongTime time.Duration
 	// hasQueued is true if the latest answer waited in the link's queue.
 	hasQueued bool
 }
 
 // recordMessage restarts the silence timeout of the current connection.
 func (s *simulation) recordMessage(now time.Duration) {
-	c, gap := &s.client, max(now-s.client.heardTime, 0)
+	c, gap := &s.client, max(now-s.client.lastMessageTime, 0)
 	c.peakGap = min(max(gap, c.peakGap-gap/32), maxSilenceTimeout)
 	timeout := max(min(3*c.peakGap, maxSilenceTimeout), 2*s.link.RTT)
 	if c.level == protocol.LevelFull {
 		timeout = min(timeout, maxFastTimeout)
 	}
-	c.heardTime, c.pingTime, c.pongTime = now, now+max(timeout, minSilenceTimeout)+s.link.RTT/2, Never
+	c.lastMessageTime, c.pingTime, c.pongTime = now, now+max(timeout, minSilenceTimeout)+s.link.RTT/2, Never
 	if !s.hasStandby || c.pingTime > s.stream.duration {
 		c.pingTime = Never
 	}

@@ -30,8 +30,8 @@ func (s *simulation) traceSend(now time.Duration, send Send) {
 	if s.trace == nil {
 		return
 	}
-	fmt.Fprintf(s.trace, "%6d send %d %v bytes=%d complete=%v age=%d offset=%d\n", now.Milliseconds(), send.Frame.Sequence, send.Frame.Kind,
-		len(send.Data), send.Complete, (now - send.Frame.CaptureTime).Milliseconds(), s.subscriber.link.SentBytes)
+	fmt.Fprintf(s.trace, "%6d send %d %v bytes=%d complete=%v needs_deadline=%v age=%d offset=%d\n", now.Milliseconds(), send.Frame.Sequence, send.Frame.Kind,
+		len(send.Data), send.Complete, send.NeedsDeadline, (now - send.Frame.CaptureTime).Milliseconds(), s.subscriber.link.SentBytes)
 }
 
 func (s *simulation) traceReceipt(now time.Duration, frame *receipt) {

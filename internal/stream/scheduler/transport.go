@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/stream/estimator"
+	"tuvalo.example/spectator/internal/stream/ring"
 	"tuvalo.example/spectator/protocol"
 )
 
-// journal/driving-tcp.md has the measurements behind these constants.
+// journal/decisions/driving-tcp.md has the measurements behind these constants.
 const (
 	// The loss ratio is averaged over lossMemory packets, and the recent one over recentLossMemory.
 	lossMemory       = 4000
@@ -23,10 +24,16 @@ const (
 	maxOverflowTime = 800 * time.Millisecond
 	// A queue counts as short until its link has kept up for overflowMemory without an overflow.
 	overflowMemory = 20 * time.Second
+	// A new connection to a slow link is paced at newLinkPacingGain times its rate, in bursts of newLinkBurstTime.
+	// See journal/bugs/rare-late-frames.md.
+	newLinkPacingGain = 2
+	newLinkBurstTime  = 20 * time.Millisecond
+	// A queue that holds minDeepQueueTime at the link's rate does not overflow with the window of a reduced link.
+	minDeepQueueTime = 150 * time.Millisecond
 	// TCP may send into a short queue at pacingGain times the link's rate, so that a higher rate can show.
 	pacingGain = 1.35
 	// Each burst costs the relay a timer interrupt. A slow link's bursts may fill 1/burstsPerQueue of the queue that its
-	// latest overflow showed, to which delayed acknowledgements may have added maxAckDelay. See journal/lossy-viewers.md.
+	// latest overflow showed, to which delayed acknowledgements may have added maxAckDelay. See journal/decisions/lossy-viewers.md.
 	burstsPerQueue    = 3
 	maxAckDelay       = 40 * time.Millisecond
 	maxPacedBurstTime = 40 * time.Millisecond
@@ -39,6 +46,8 @@ const (
 	recoveryMemoryFactor = 4
 	// The bytes of at most maxHeldRoundTrips count as held up.
 	maxHeldRoundTrips = 3
+	// A reduced link that lags is polled once in maxLaggingPollInterval, because a loss would make its frames late.
+	maxLaggingPollInterval = 700 * time.Millisecond
 	// After 10 s without a restart, bbr nearly stops for two round trips to measure the least one.
 	maxRestartInterval = 8 * time.Second
 	// A restart also doubles the pacing rate of bbr's slow start, in which a distant fast viewer would lose frames.
@@ -81,10 +90,14 @@ type transportEstimate struct {
 	hasShortQueue              bool
 	// hasSlowed is the result of detectSlowdown at the latest poll.
 	hasSlowed bool
+	// hasMissedSegment is true once the peer has held bytes behind a missing segment, which an outage alone does not cause.
+	hasMissedSegment bool
+	// peakQueueBytes is the most that the link's queue has held before the first loss.
+	peakQueueBytes float64
 	// hasRandomLoss is true once a packet was lost without a queue.
-	hasRandomLoss             bool
-	latest                    TransportState
-	overflowTime, restartTime time.Duration
+	hasRandomLoss                       bool
+	latest                              TransportState
+	pollTime, overflowTime, restartTime time.Duration
 	// fullQueueDelay is how long packets waited at the latest overflow.
 	fullQueueDelay time.Duration
 	// The link has been paced since pacingTime, most recently at pacingRate.
@@ -105,7 +118,7 @@ func (s *Subscriber) NeedsTransportState(now time.Duration) bool {
 		return true
 	case s.link.CountBytesInFlight() == 0:
 		return false
-	case s.transport.pacingRate > 0 || !s.link.HasRateSample():
+	case s.transport.pacingRate > 0 || !s.link.HasRateSample() || s.isNewSlowLink():
 		return true
 	case s.guardsAudio() && (s.getAckInterval() < ampleAckInterval || now-s.link.GetLastSendTime() < reducedAckInterval):
 		// A driver that batches its writes is short of CPU, and then does not poll an ample link.
@@ -113,7 +126,9 @@ func (s *Subscriber) NeedsTransportState(now time.Duration) bool {
 	}
 	isOverdue := now > s.link.PredictOldestArrival(now)+s.getAckInterval()
 	if s.state == stateReduced {
-		return isOverdue || s.transport.isLossy()
+		// A late driver reads the acknowledgements of a retransmission before they are overdue.
+		isPollDue := !s.isJoining() && s.lag > s.tuning.KeepUpLag && now-s.transport.pollTime > maxLaggingPollInterval
+		return isOverdue || isPollDue || s.transport.isLossy()
 	}
 	return isOverdue || s.wakeTime != Never
 }
@@ -126,10 +141,14 @@ func (s *Subscriber) SetTransportState(now time.Duration, state TransportState) 
 	// The window already allows for the bytes that wait for the next Ack message.
 	heldBytes := link.CountBytesInFlight() - state.PendingBytes - int(link.Rate*reducedAckInterval.Seconds())
 	transport.crossedBytes = link.AckedBytes + uint64(max(min(heldBytes, maxHeldBytes), 0))
+	transport.pollTime = now
 	link.SetMinRoundTrip(state.MinRoundTrip)
 
 	if transport.updateLossRatios(state); transport.isOverflowing() {
 		transport.fullQueueDelay = transport.getQueueDelay()
+	}
+	if state.LossCount == 0 && link.HasRateSample() {
+		transport.peakQueueBytes = max(transport.peakQueueBytes, link.Rate*(state.RoundTrip-state.MinRoundTrip).Seconds())
 	}
 	if transport.isOverflowing() || now-transport.overflowTime < overflowMemory && s.slowTime > 0 {
 		transport.overflowTime = now
@@ -145,9 +164,14 @@ func (s *Subscriber) SetTransportState(now time.Duration, state TransportState) 
 	recoveryTime := estimator.ScaleDuration(max(state.MinRoundTrip, s.tuning.ShortQueueTime), transport.lossRatio/lossPerRoundTrip)
 	recoveryTime = min(recoveryTime, maxRecoveryTime)
 	link.SetRecovery(recoveryTime, recoveryMemoryFactor*recoveryTime)
-	if transport.hasShortQueue {
+	switch {
+	case transport.hasShortQueue:
 		control = s.driveShortQueue()
-	} else if s.state == stateProbing && state.MinRoundTrip > maxNearRoundTrip {
+	case s.isNewSlowLink() && state.LossCount == 0:
+		// The slow start of bbr would overflow a short queue with the first whole window.
+		control.MaxPacingRate = newLinkPacingGain * max(link.Rate, float64(s.delivery.LinkKbps)*ring.BytesPerKilobit)
+		control.BurstTime = newLinkBurstTime
+	case s.state == stateProbing && state.MinRoundTrip > maxNearRoundTrip:
 		// The queue may be short, and TCP's recovery from a burst would make a fast link appear slow.
 		control.MaxPacingRate = ampleRateRatio * s.streamRate
 	}
@@ -165,6 +189,17 @@ func (s *Subscriber) SetTransportState(now time.Duration, state TransportState) 
 		transport.restartTime, control.ShouldRestart = now, true
 	}
 	return control
+}
+
+// isNewSlowLink reports whether the link is reduced although it may not yet have filled its queue, as after a
+// failover. Its first overflow may delay no acknowledgement, so only TCP's state shows it. A joiner is
+// exempt, because the margin for the losses of its first flight would cost a narrow link its first keyframe.
+func (s *Subscriber) isNewSlowLink() bool {
+	return s.state == stateReduced && !s.relay && !s.isJoining() && !s.hasOutlastedBurst()
+}
+
+func (s *Subscriber) hasDeepQueue() bool {
+	return s.transport.peakQueueBytes > s.link.Rate*minDeepQueueTime.Seconds()
 }
 
 // driveShortQueue adapts the estimator to a queue that overflows, and returns TCP's limits.
@@ -202,7 +237,7 @@ func (t *transportEstimate) updateLossRatios(state TransportState) {
 	}
 	t.lossRatio = addPackets(t.lossRatio, float64(min(t.latest.PacketCount, lossMemory)))
 	t.recentLossRatio = addPackets(t.recentLossRatio, recentLossMemory)
-	t.latest = state
+	t.latest, t.hasMissedSegment = state, t.hasMissedSegment || state.HeldBytes > 0
 	if lossCount > 0 {
 		t.hasRandomLoss = t.hasRandomLoss || t.getQueueDelay() < estimator.RoundTripTolerance
 	}

@@ -187,16 +187,37 @@ func TestCongestionControlRestartsAtItsIntervals(t *testing.T) {
 	}
 }
 
-// These viewers join when the cached keyframe is just young enough to be sent.
-func TestPacketLossCostsNearbyJoinersNoFrame(t *testing.T) {
-	t.Parallel()
-	joiners := audience{streamOptions{duration: 5 * time.Second}, 40, 150, func(g generator, _ *recordedStream) conditions {
+// drawNearbyJoiners returns viewers that join when the cached keyframe is just young enough to be sent.
+func drawNearbyJoiners(streamCount int, lossPercent float64, lastJoinMillis int) audience {
+	return audience{streamOptions{duration: 5 * time.Second}, streamCount, 150, func(g generator, _ *recordedStream) conditions {
 		profile := link.NewConstant(g.drawLogUniform(15_000, 40_000), g.drawMillis(10, 30), 150*millisecond)
-		viewer := g.drawStandbyViewer(profile, tcplink.Config{LossPercent: 1})
-		viewer.joinTime, viewer.obeysDeadlines = g.drawMillis(3400, 3750), true
+		viewer := g.drawStandbyViewer(profile, tcplink.Config{LossPercent: lossPercent})
+		viewer.joinTime, viewer.obeysDeadlines = g.drawMillis(3400, lastJoinMillis), true
 		return viewer
 	}}
-	if count := joiners.countViolations(t, findFastViewerViolation); count > 0 {
+}
+
+func TestPacketLossCostsNearbyJoinersNoFrame(t *testing.T) {
+	t.Parallel()
+	if count := drawNearbyJoiners(40, 1, 3750).countViolations(t, findFastViewerViolation); count > 0 {
 		t.Errorf("%d viewers had a violation; expected 0", count)
+	}
+}
+
+// About 1 of these 3,000 viewers misses frames (BP30), and 7 do with the full margin of state probing.
+func TestHeavierPacketLossRarelyCostsNearbyJoinersFrames(t *testing.T) {
+	const maxCount = 3
+	t.Parallel()
+	if count := drawNearbyJoiners(20, 2, 3520).countViolations(t, findFastViewerViolation); count > maxCount {
+		t.Errorf("%d viewers had a violation; expected at most %d", count, maxCount)
+	}
+}
+
+// BenchmarkNearbyJoiners counts the viewers that miss frames among 15,000.
+func BenchmarkNearbyJoiners(b *testing.B) {
+	for _, lossPercent := range []float64{1, 2, 3} {
+		b.Run(fmt.Sprint("loss_", lossPercent), func(b *testing.B) {
+			b.ReportMetric(float64(drawNearbyJoiners(100, lossPercent, 3520).countViolations(b, findFastViewerViolation)), "violations")
+		})
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"tuvalo.example/spectator/internal/stream/scheduler"
 )
 
-// journal/wan-capacity.md, congestion-control.md and driving-tcp.md have the measurements behind these constants.
+// journal/decisions/wan-capacity.md, congestion-control.md and driving-tcp.md have the measurements behind these constants.
 const (
 	// losslessCongestionControl needs no pacing timers. It stays in slow start until the first
 	// loss, and the kernel builds larger offload packets there. Every process may select it.

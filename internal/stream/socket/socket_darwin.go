@@ -12,7 +12,7 @@ import (
 
 const (
 	losslessCongestionControl = ""
-	// sendBufferFactor leaves room for bytes in flight, which SO_SNDBUF counts too.
+	// sendBufferFactor leaves space for bytes in flight, which SO_SNDBUF counts too.
 	sendBufferFactor = 4
 )
 

@@ -15,7 +15,7 @@ import (
 
 const (
 	// viewerCongestionControl delivers two to three times the frames of cubic at 3% packet
-	// loss. See journal/congestion-control.md.
+	// loss. See journal/decisions/congestion-control.md.
 	viewerCongestionControl = "bbr"
 	// deadPeerTimeout closes a paused connection, which sends no Ack messages, once
 	// its peer has stopped acknowledging TCP segments.

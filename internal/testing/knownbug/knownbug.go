@@ -8,7 +8,7 @@ import (
 
 // Bug describes an open bug.
 type Bug struct {
-	// ID is the bug's ID in the known issues of README.md.
+	// ID is the bug's ID in docs/known-issues.md.
 	ID string
 	// Symptom is a regular expression that matches each failure that the bug causes.
 	Symptom string
@@ -35,6 +35,6 @@ func (b Bug) ExpectFailures(t testing.TB, failures []string) {
 	case b.IsTimingDependent:
 		t.Logf("%s: the timing-dependent symptom did not occur in this run", b.ID)
 	default:
-		t.Errorf("%s: the symptom %q is gone; if the bug is fixed, make this a regular test and remove the entry from README.md", b.ID, b.Symptom)
+		t.Errorf("%s: the symptom %q is gone; if the bug is fixed, make this a regular test and remove the entry from docs/known-issues.md", b.ID, b.Symptom)
 	}
 }

@@ -4,7 +4,7 @@
 // receive any version at any time, which covers two origins, delayed messages and repair. A process that is down or
 // partitioned takes no step. Restarts are unbounded. The compare-and-swap in etcd admits one decision per record, so one
 // coordinator that can restart covers concurrent ones. The model omits migration, resumption and liveness.
-// See journal/ledgers.md.
+// See journal/decisions/ledgers.md.
 package ledgermodel
 
 import "math/bits"
@@ -30,8 +30,8 @@ type process struct {
 	known, stored ledgerMask
 	// voterIn and diskIn hold the ledgers that name this process, and its disk ID.
 	voterIn, diskIn ledgerMask
-	// hasLateCopy says that a voter has stored the frame after its fence. It is cleared by hasHeardOfDecision.
-	hasLateCopy, hasHeardOfDecision bool
+	// hasLateCopy says that a voter has stored the frame after its fence. It is cleared by knowsDecision.
+	hasLateCopy, knowsDecision bool
 }
 
 // answers is what the coordinator has collected for its current record.
@@ -104,7 +104,7 @@ func (s *state) findLast(set ledgerMask) int {
 func (s *state) hash() uint64 {
 	encodeProcess := func(p process) uint64 {
 		return uint64(p.version) | uint64(p.known)<<2 | uint64(p.stored)<<5 | uint64(p.voterIn)<<8 | uint64(p.diskIn)<<11 |
-			encodeBool(p.hasLateCopy)<<14 | encodeBool(p.hasHeardOfDecision)<<15 | 1<<16
+			encodeBool(p.hasLateCopy)<<14 | encodeBool(p.knowsDecision)<<15 | 1<<16
 	}
 	encodeRecord := func(r matchRecord) uint64 {
 		if r.isFinal {

@@ -42,13 +42,13 @@ func (c *Config) visitMessages(s *state, index int, emit visitor) {
 	for version := uint8(1); current.version == 0 && int(version) <= c.VersionCount; version++ {
 		next := *s
 		next.processes[index].version = version
-		next.processes[index].hasLateCopy = c.ListsAtClosing && current.known != 1 && !current.hasHeardOfDecision
+		next.processes[index].hasLateCopy = c.ListsAtClosing && current.known != 1 && !current.knowsDecision
 		emit(next, "store-version-"+string('0'+version), index)
 	}
 	if c.ListsAtClosing && s.record.decided != 0 && current.known == s.record.known {
 		next := *s
-		next.processes[index].hasLateCopy, next.processes[index].hasHeardOfDecision = false, true
-		emit(next, "hear-of-decision", index)
+		next.processes[index].hasLateCopy, next.processes[index].knowsDecision = false, true
+		emit(next, "learn-decision", index)
 	}
 	for set := ledgerMask(1); set < 1<<s.ledgerCount; set += 2 {
 		isPrefix := set&(set+1) == 0
@@ -241,7 +241,7 @@ func (c *Config) recordVotes(s *state) {
 
 // showsFrameAtFence reports whether a relay takes the frame of a fenced voter for one that it held at the fence.
 func (c *Config) showsFrameAtFence(p process) bool {
-	return (!p.hasLateCopy || c.Mutation == "count-late-copy") && (!p.hasHeardOfDecision || c.Mutation == "count-after-decision")
+	return (!p.hasLateCopy || c.Mutation == "count-late-copy") && (!p.knowsDecision || c.Mutation == "count-after-decision")
 }
 
 func (c *Config) checksActivation() bool { return c.ChecksReads || c.hasFault(FaultEtcd) }

@@ -44,12 +44,13 @@ type Clip struct {
 	Pictures []string
 }
 
+const flashFilter = "-vf scale=96:64,drawbox=c=white:t=fill:enable='between(mod(n,30),15,17)' "
+
 // EncodeClip encodes a Clip with further options for libx264. It reads the result without the project's own parsers.
 func EncodeClip(t testing.TB, seconds int, videoOptions string, sound Sound) *Clip {
 	t.Helper()
 	const fragmented = " -movflags frag_keyframe+empty_moov -f mp4"
-	video := EncodePattern(t, 30*seconds, "-vf scale=96:64,drawbox=c=white:t=fill:enable='between(mod(n,30),15,17)' "+
-		"-c:v libx264 -preset veryfast -x264-params repeat-headers=1:scenecut=0 "+videoOptions+fragmented)
+	video := EncodePattern(t, 30*seconds, flashFilter+"-c:v libx264 -preset veryfast -x264-params repeat-headers=1:scenecut=0 "+videoOptions+fragmented)
 	clip := &Clip{Config: protocol.StreamConfig{Codec: "avc1.64000a", Width: 96, Height: 64}, Pictures: DecodeFile(t, video)}
 	track, samples := readSamples(t, video)
 	convertTicks := func(ticks int64) time.Duration {
@@ -84,6 +85,24 @@ func EncodeClip(t testing.TB, seconds int, videoOptions string, sound Sound) *Cl
 		}
 	}
 	slices.SortStableFunc(clip.Frames, func(a, b protocol.Frame) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
+	return clip
+}
+
+// EncodeVP8Clip is EncodeClip for VP8 with a keyframe each second.
+func EncodeVP8Clip(t testing.TB, seconds int, sound Sound) *Clip {
+	t.Helper()
+	const ivfHeaderSize, frameHeaderSize = 32, 12
+	clip, video := EncodeClip(t, seconds, "-bf 0", sound), EncodePattern(t, 30*seconds, flashFilter+"-c:v libvpx -g 30 -keyint_min 30 -f ivf")
+	clip.Config.Codec, clip.Pictures, video = "vp8", DecodeFile(t, video), video[ivfHeaderSize:]
+	for index := range clip.Frames {
+		if frame := &clip.Frames[index]; frame.Kind.IsVideo() {
+			end := frameHeaderSize + binary.LittleEndian.Uint32(video)
+			frame.Kind, frame.Payload, video = protocol.T0, video[frameHeaderSize:end], video[end:]
+			if frame.Payload[0]&1 == 0 {
+				frame.Kind = protocol.Keyframe
+			}
+		}
+	}
 	return clip
 }
 

@@ -41,7 +41,7 @@ func (*Archive) HasLostPacket() bool { return false }
 func (*Archive) GetMovePreference(time.Duration) (none protocol.MovePreference) { return none }
 
 // FindMissing implements ingest.Peer.
-func (a *Archive) FindMissing() (missing record.Range, hasRoom bool) {
+func (a *Archive) FindMissing() (missing record.Range, hasCapacity bool) {
 	return a.sequencer.FindMissing(), true
 }
 

@@ -97,7 +97,11 @@ func (w *world) saveFrames(ids []protocol.FrameID) bool {
 			continue
 		}
 		frame := w.getEncodedFrame(id)
-		if !w.lastSaved.Precedes(&frame.FrameHeader) {
+		lastEpoch, lastTimestamp := w.lastSaved.Epoch, w.lastSaved.Timestamp // not Cursor.Precedes, which is under test
+		if frame.Kind == protocol.Audio {
+			lastEpoch, lastTimestamp = w.lastSaved.Audio.Epoch, w.lastSaved.Audio.Timestamp
+		}
+		if lastEpoch != 0 && frame.Timestamp <= lastTimestamp.Duration() {
 			w.reportViolation(violationDuplicateEncode, "saved frame %v does not follow the timestamp of %v", id, w.lastSaved)
 		}
 		w.lastSaved.Advance(&frame.FrameHeader)

@@ -50,7 +50,10 @@ func runSeeds(count int, run func(seed uint64)) {
 	_ = group.Wait() // no task returns an error
 }
 
-func TestFaultSchedules(t *testing.T) { checkFaultSchedules(t, 0, getSeedCount()) }
+func TestFaultSchedules(t *testing.T) {
+	const minSeedCount = 20 // fewer may produce no extra keyframe
+	checkFaultSchedules(t, 0, max(getSeedCount(), minSeedCount))
+}
 
 func TestFaultSchedulesWithAudio(t *testing.T) {
 	checkFaultSchedules(t, firstAudioSeed, max(getSeedCount()/8, defaultSeedCount))

@@ -108,7 +108,7 @@ func (c siteLossCase) runWorld(seed uint64, logf func(string, ...any)) *world {
 	return w
 }
 
-// A pause with packet loss is not among the cases, because it still fails for a few seeds. See journal/site-loss.md.
+// A pause with packet loss is not among the cases, because it still fails for a few seeds. See journal/decisions/site-loss.md.
 func TestViewersOfALostSiteReturnToVideo(t *testing.T) {
 	for name, test := range map[string]siteLossCase{
 		"kill":                  {(*process).killProcess, 0},

@@ -1,7 +1,7 @@
 // Package tcplink is a deterministic model of TCP over a bottleneck with a tail-drop queue
 // and random packet loss. It models byte counts and times, not data. It does no I/O, and its
 // caller supplies the time, which must not decrease between the calls on one Link and its
-// connections. journal/link-model.md compares it with Linux.
+// connections. journal/decisions/link-model.md compares it with Linux.
 //
 // A Link and a Connection carry one direction. For the other, use Link.NewReverse.
 package tcplink

@@ -46,10 +46,13 @@ export function parseClaims(token) {
   }
 }
 
-/** Whether `token` may permit a replay. That of a cluster without credentials is empty. @param {string} token */
-export function hasReplayScope(token) {
+/**
+ * Whether `token` may have `requiredScope`. That of a cluster without credentials is empty.
+ * @param {string} token @param {'watch' | 'replay'} requiredScope
+ */
+export function hasScope(token, requiredScope) {
   const scope = parseClaims(token)?.scope;
-  return typeof scope !== 'string' || scope.split(' ').some((name) => name === 'replay' || name === 'admin');
+  return typeof scope !== 'string' || scope.split(' ').some((name) => name === requiredScope || name === 'admin');
 }
 
 /**

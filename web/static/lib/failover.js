@@ -74,8 +74,8 @@ export class Failover {
 
   /** @param {number} now @param {RelayConnection} connection */
   recordMessage(now, connection) {
-    const gap = now - connection.heardAt;
-    connection.heardAt = now;
+    const gap = now - connection.lastReceivedAt;
+    connection.lastReceivedAt = now;
     if (connection !== this.current) return;
     // The heartbeat gaps of a paused connection say nothing about the link.
     if (!connection.paused) this.peakGap = Math.min(Math.max(gap, this.peakGap - gap / GAP_DECAY_DIVISOR), MAX_GAP);
@@ -90,8 +90,12 @@ export class Failover {
     spare.paused = !spare.isResumed;
   }
 
-  /** Returns whether the Pong waited in the queue of a silent link. @param {RelayConnection} standby @param {number} roundTrip */
-  recordStandbyPong(standby, roundTrip) {
+  /**
+   * Returns whether the Pong waited in the queue of a silent link. The time until a stalled relay answered does not count.
+   * @param {number} now @param {RelayConnection} standby @param {number} serverTime
+   */
+  recordStandbyPong(now, standby, serverTime) {
+    const roundTrip = now - standby.clock.toLocal(now, serverTime);
     this.dialer.recordStandbySuccess();
     if (standby !== this.spares[0]) this.dialer.secondStandbyBackoff.count = 0;
     // After a WarmUp, a Pong may also wait behind its own padding.
@@ -107,7 +111,7 @@ export class Failover {
     connection.probe.recordPadding(now, size);
     const roundTrip = connection.clock.minRTT;
     const isPongDue = this.fault === 'silence' && now >= this.faultAt + roundTrip;
-    if (connection !== this.current && roundTrip > EARLY_WARM_UP_ROUND_TRIP && isPongDue) connection.heardAt = now;
+    if (connection !== this.current && roundTrip > EARLY_WARM_UP_ROUND_TRIP && isPongDue) connection.lastReceivedAt = now;
   }
 
   /** @param {number} now */
@@ -129,7 +133,7 @@ export class Failover {
     this.spares.push(Object.assign(new RelayConnection(this.#transport.dial(endpoint), endpoint, now), { isSecond: true }));
   }
 
-  /** Whether the viewer has exactly one standby, which is ready, and a link with room for another. */
+  /** Whether the viewer has exactly one standby, which is ready, and a link with capacity for another. */
   #needsSecondStandby() {
     const { current, spares: [first] } = this;
     if (!current || this.fault !== 'none' || this.spares.length !== 1 || this.dialer.isRelayBusy) return false;
@@ -209,7 +213,7 @@ export class Failover {
     }
     this.dialer.recordStandbySuccess();
     this.dialer.secondStandbyBackoff = { count: 0, dueAt: 0 };
-    this.current = Object.assign(connection, { isStandby: false, silent: false, heardAt: now, silenceDeadline: now + answerTimeout });
+    this.current = Object.assign(connection, { isStandby: false, silent: false, lastReceivedAt: now, silenceDeadline: now + answerTimeout });
     this.fault = 'none';
     this.faultAt = now;
   }
@@ -279,7 +283,7 @@ export class Failover {
   #isCatchingUp(current) {
     const { bitrateKbps } = this.#handler.rate;
     return this.#followsSilence && current.state === SourceState.STARVED && bitrateKbps > 0 &&
-      Math.floor((current.receivedBytes - this.#faultOffset) * 8 * MILLISECOND / bitrateKbps) > current.heardAt - this.faultAt;
+      Math.floor((current.receivedBytes - this.#faultOffset) * 8 * MILLISECOND / bitrateKbps) > current.lastReceivedAt - this.faultAt;
   }
 
   /** @returns {Fault} */
@@ -308,7 +312,7 @@ export class Failover {
 
   /** Whether `spare` is of no use without a fault. @param {RelayConnection} spare */
   #isSurplus(spare) {
-    const hasMoveSucceeded = (this.current?.heardAt ?? 0) > this.faultAt;
+    const hasMoveSucceeded = (this.current?.lastReceivedAt ?? 0) > this.faultAt;
     return !spare.isStandby || (spare !== this.spares[0] && !spare.isSecond) || (spare.isOutdated && hasMoveSucceeded);
   }
 
@@ -331,7 +335,7 @@ export class Failover {
    * @param {number} now @param {RelayConnection} spare
    */
   #isProbeDue(now, spare) {
-    const isStarved = spare.isStandby && spare.state >= SourceState.STARVED && spare.heardAt >= spare.pingedAt;
+    const isStarved = spare.isStandby && spare.state >= SourceState.STARVED && spare.lastReceivedAt >= spare.pingedAt;
     const interval = Math.max(MIN_PROBE_INTERVAL, (spare.pingedAt - this.faultAt) / 2);
     return spare.pingedAt < this.faultAt || (isStarved && now >= spare.pingedAt + interval);
   }
@@ -343,7 +347,7 @@ export class Failover {
     if (!this.current) return true;
     const isBetter = this.fault === 'silence' || (spare.state === SourceState.HEALTHY && !this.#isCatchingUp(this.current));
     // The answer to an earlier Ping precedes the new relay's first message in the link's queue.
-    return isBetter && spare.heardAt - (spare.isOutdated ? spare.roundTrip : 0) >= this.faultAt;
+    return isBetter && spare.lastReceivedAt - (spare.isOutdated ? spare.roundTrip : 0) >= this.faultAt;
   }
 
   /** @param {number} now @param {RelayConnection} spare */

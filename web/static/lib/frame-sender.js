@@ -44,6 +44,8 @@ export class FrameSender {
     this.#buffer = buffer;
     this.#liveThrough = Math.min(link.receipt.delivered_through, buffer.lastSequence);
     this.activatedAt = now;
+    /** @type {number} */
+    this.startByteCount = link.receipt.byte_count;
     /** The newest live frame that any origin has acknowledged. */
     this.receivedThrough = Math.max(receivedThrough, this.#liveThrough);
     this.inheritedThrough = this.receivedThrough;
@@ -160,8 +162,8 @@ export class FrameSender {
     }
     const windowSize = receipt.byte_count - (this.#recentProgress[0]?.startOffset ?? receipt.byte_count);
     // One chunk may always be in flight, or a queue of other traffic would stop the backfill.
-    const hasRoom = () => link.sentBytes - receipt.byte_count < windowSize || receipt.byte_count >= this.#backfillEndOffset;
-    while (next.sequence <= last && !this.hasWaitingFrames && hasRoom()) {
+    const hasCapacity = () => link.sentBytes - receipt.byte_count < windowSize || receipt.byte_count >= this.#backfillEndOffset;
+    while (next.sequence <= last && !this.hasWaitingFrames && hasCapacity()) {
       const { payload, ...header } = this.#buffer.frames[next.sequence - 1 - this.#buffer.droppedThrough];
       if (next.offset === 0) next.captureTime = link.clock.toServer(now, header.capture_time);
       const data = payload.subarray(next.offset, next.offset + getChunkDataSize(header));

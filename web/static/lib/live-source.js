@@ -1,4 +1,4 @@
-import { CoordinatorClient, TokenRefresher, getMatchPath, hasReplayScope } from './api.js';
+import { CoordinatorClient, TokenRefresher, getMatchPath, hasScope } from './api.js';
 import { readClock } from './clock.js';
 import { Driver } from './driver.js';
 import { SimulatedLink } from './link.js';
@@ -20,6 +20,8 @@ const KEYFRAME_REQUEST_INTERVAL = SECOND;
 const RECONNECTING_DELAY = SECOND;
 /** A link that is too slow also loses its connections. This covers the longest backoff of a dial, and its handshake. */
 const TOO_SLOW_HOLD_TIME = 5 * SECOND;
+/** Bounds the time for which a viewer's own relay delays its next request to the configured servers. */
+const RELAY_TICKET_TIMEOUT_MS = 2000;
 
 /** Receives and decodes a live match. It implements Source, and runs until its worker ends. */
 export class LiveSource {
@@ -37,6 +39,7 @@ export class LiveSource {
   /** @type {StreamConfig | undefined} */
   #config;
   #relay = '';
+  #relayURL = '';
   /** @type {string[]} */
   #relayURLs = [];
   #connectionCount = 0;
@@ -72,9 +75,10 @@ export class LiveSource {
     });
     this.#subscription = new Subscription(this.#driver, {
       getToken: () => this.#tokens.token,
-      handleConnect: ({ node }) => {
+      handleConnect: ({ node, url }) => {
         this.#ticketError = '';
         this.#relay = node;
+        this.#relayURL = url;
         this.#connectionCount++;
       },
       handleChunk: (chunk, markConsumed) => this.#handleChunk(chunk, markConsumed),
@@ -104,7 +108,7 @@ export class LiveSource {
       relay: this.#relay, relayURLs: this.#relayURLs, level: this.#subscription.level, connectionCount: this.#connectionCount,
       codec: this.#config?.codec ?? '', decoderErrorCount: this.#playout.videoDecoder.errorCount, matchState: this.#matchState,
       audio: this.#playout.audioDecoder.status, isDelayed: this.#isDelayed,
-      hasReplay: this.#isRecorded && hasReplayScope(this.#tokens.token),
+      hasReplay: this.#isRecorded && hasScope(this.#tokens.token, 'replay'),
     };
   }
 
@@ -159,7 +163,7 @@ export class LiveSource {
     try {
       const { match, site, waits } = this.#options;
       const path = `${getMatchPath(match)}/watch?wait=${waits}${site ? `&${new URLSearchParams({ site })}` : ''}`;
-      const postRequest = (/** @type {string} */ token) => this.#coordinators.fetchJSON('POST', path, token);
+      const postRequest = (/** @type {string} */ token) => this.#postTicketRequest(path, token);
       // The first request follows the join, whose token is still new.
       const ticket = await (this.#isTokenNew ? postRequest(this.#tokens.token) : this.#tokens.sendWithToken(postRequest));
       this.#recordTicket(ticket);
@@ -168,6 +172,17 @@ export class LiveSource {
       if (!this.#subscription.isConnected) this.#handleTicketError(toTuvaloError(error));
     }
     this.#isFetchingTicket = this.#isTokenNew = false;
+  }
+
+  /** The relay of a working connection can issue a ticket without coordinators. @param {string} path @param {string} token */
+  async #postTicketRequest(path, token) {
+    try {
+      return await this.#coordinators.fetchJSON('POST', path, token);
+    } catch (error) {
+      if (toTuvaloError(error).code !== 'unavailable' || !this.#subscription.isConnected) throw error;
+      const relay = new CoordinatorClient([this.#relayURL.replace(/^ws/, 'http').replace(/\/v1\/subscribe$/, '')], 'relay');
+      return relay.fetchJSON('POST', path, token, AbortSignal.timeout(RELAY_TICKET_TIMEOUT_MS)).catch(() => Promise.reject(error));
+    }
   }
 
   /** @param {Record<string, any>} ticket */

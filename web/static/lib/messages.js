@@ -13,7 +13,7 @@ const STATE_MESSAGES = {
   connecting: { text: 'Connecting…' },
   reconnecting: { text: 'Reconnecting…' },
   unreachable: { text: 'The service cannot be reached. It may be down, your network may block it, or this browser may not trust its certificate.' },
-  full: { text: 'The service is full. Video starts as soon as there is room.' },
+  full: { text: 'The service is full. Video starts as soon as there is capacity.' },
   waiting: { text: 'Waiting for video…' },
   not_found: { text: 'This match does not exist yet. If your link is right, video starts by itself when the match does.' },
   scheduled: { text: 'The match has not started yet. Video starts by itself.' },

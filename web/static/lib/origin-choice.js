@@ -7,6 +7,7 @@ import { EMPTY_CURSOR, MAX_FRAME_AGE, MILLISECOND, SourceState, compareFrameIDs 
  * @import {OriginLink} from './origin-link.js'
  * @import {PathTest} from './path-test.js'
  * @import {Frame} from './protocol.js'
+ * @import {StallDetector} from './stall.js'
  *
  * @typedef {{link: OriginLink, sender: FrameSender, epoch: number, probeTime: number}} ActiveOrigin
  */
@@ -32,8 +33,8 @@ export function chooseOrigin(now, links, pathTest, active) {
   for (const link of links) {
     if (link.connected && !link.accepted && !link.lastError && now < link.dialAt + PREFERENCE_TIMEOUT) return undefined;
     // An origin that was left must speak again before it can be chosen.
-    const isHeard = link.heardAt >= link.leftAt && now < link.heardAt + STANDBY_SILENCE_TIMEOUT;
-    if (link !== active?.link && link.accepted && isHeard && (!active || isBetterThanActive(now, link, active))) return link;
+    const isReporting = link.lastReceivedAt >= link.leftAt && now < link.lastReceivedAt + STANDBY_SILENCE_TIMEOUT;
+    if (link !== active?.link && link.accepted && isReporting && (!active || isBetterThanActive(now, link, active))) return link;
   }
   return active && pathTest.testPath(now, links, active);
 }
@@ -45,7 +46,7 @@ function isBetterThanActive(now, standby, active) {
   if (standby.state === SourceState.DRAINING) return false;
   if (active.link.state === SourceState.DRAINING || exceedsSourceLag(now, standby, active)) return true;
   const savesFaster = active.link.status.saving_slow && !standby.status.saving_slow && !standby.wasSlow;
-  const isOptional = savesFaster || (active.link.status.move_requested && hasRoom(standby));
+  const isOptional = savesFaster || (active.link.status.move_requested && hasCapacity(standby));
   return canTakeOver(now, standby, active.link) &&
     (active.link.state === SourceState.STARVED || (isOptional && now >= standby.penalizedUntil));
 }
@@ -61,13 +62,23 @@ export function canTakeOver(now, standby, active) {
 }
 
 /** Returns whether a standby should take a match that still works on the active origin. @param {OriginLink} standby */
-function hasRoom({ accepted, status }) {
+function hasCapacity({ accepted, status }) {
   return accepted && !status.busy && !status.saving_slow;
 }
 
-/** Returns whether `active` requests a move, and no standby has room. @param {OriginLink[]} links @param {OriginLink} active */
-export function needsOriginWithRoom(links, active) {
-  return Boolean(active.status.move_requested) && !links.some((link) => link !== active && hasRoom(link));
+/** Returns whether `active` requests a move, and no standby has capacity. @param {OriginLink[]} links @param {OriginLink} active */
+export function needsOriginWithCapacity(links, active) {
+  return Boolean(active.status.move_requested) && !links.some((link) => link !== active && hasCapacity(link));
+}
+
+/**
+ * Returns whether `link` is a standby that has failed twice in a row or is silent. A refusal is an answer.
+ * @param {number} now @param {OriginLink} link @param {OriginLink | undefined} active @param {StallDetector} localStall
+ */
+export function isUnreachable(now, link, active, localStall) {
+  const isSilent = link.connected && now >= localStall.extendDeadline(link.lastReceivedAt + STANDBY_SILENCE_TIMEOUT);
+  if (!link.lastError) return link !== active && link.accepted && isSilent;
+  return !link.wasRefused && (isSilent || link.failureCount > 1);
 }
 
 /** @param {number} now @param {OriginLink} standby @param {ActiveOrigin} active */
@@ -99,7 +110,7 @@ export function updateSlowOrigins(now, links, active, oldestUnsaved) {
  * @param {number} now @param {OriginLink[]} links @param {OriginLink} active
  */
 export function replaceLossyStandbys(now, links, active) {
-  if (now >= active.heardAt + ACTIVE_SILENCE_TIMEOUT) return;
+  if (now >= active.lastReceivedAt + ACTIVE_SILENCE_TIMEOUT) return;
   for (const link of links) {
     if (link !== active && link.status.packet_lost && now >= link.dialAt + MIN_STANDBY_AGE) {
       const { successorStatus } = link; // the origin has not changed, so it still counts as tried

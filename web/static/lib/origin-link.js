@@ -30,7 +30,7 @@ class OriginConnection {
   /** @type {Message} */
   status = { type: 'OriginStatus' };
   statusAt = 0;
-  heardAt = 0;
+  lastReceivedAt = 0;
   /** When it last ceased to be active, and its successor's status then. */
   leftAt = 0;
   successorStatus = this.status;
@@ -62,6 +62,8 @@ export class OriginLink extends OriginConnection {
   /** Of the last Accept. */
   roundTrip = CONNECTION_TIMEOUT;
   lastError = '';
+  /** Whether lastError has another code than `unavailable`. */
+  wasRefused = false;
 
   /** @param {Endpoint} endpoint @param {Transport} transport */
   constructor(endpoint, transport) {
@@ -76,7 +78,7 @@ export class OriginLink extends OriginConnection {
 
   /** @param {number} now */
   openConnection(now) {
-    Object.assign(this, { connected: true, id: this.transport.dial(this.endpoint), dialAt: now, heardAt: now });
+    Object.assign(this, { connected: true, id: this.transport.dial(this.endpoint), dialAt: now, lastReceivedAt: now });
   }
 
   closeConnection() {
@@ -88,6 +90,7 @@ export class OriginLink extends OriginConnection {
   failConnection(now, error) {
     this.closeConnection();
     this.lastError = `${this.endpoint.node}: ${error.message}`;
+    this.wasRefused = error.code !== 'unavailable';
     const factor = error.code === 'overloaded' ? OVERLOAD_BACKOFF_FACTOR : 1;
     this.dialAt = now + getBackoff(factor * INITIAL_BACKOFF, factor * MAX_BACKOFF, this.failureCount++);
   }

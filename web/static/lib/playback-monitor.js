@@ -69,17 +69,18 @@ export class PlaybackMonitor {
 
   /**
    * Finds a link too slow if two chunks in a row arrive at less than a keyframe per
-   * MAX_FRAME_AGE, and the next would be late. An outage delays only one chunk.
+   * MAX_FRAME_AGE, and the next would be late. An outage delays only one chunk. The session's first
+   * chunk is never slow, because the keyframe size is still 0: its age is that of a cached keyframe.
    * @param {number} now @param {Chunk} chunk
    */
   recordChunk(now, chunk) {
-    if (chunk.kind === FrameKind.KEYFRAME) this.#recordKeyframeChunk(now, chunk);
     const age = now - chunk.capture_time;
     const transferTime = Math.min(now - this.#chunkAt, age);
     const isSlow = transferTime * this.#keyframeSize > MAX_FRAME_AGE * chunk.data.length;
     if (isSlow && this.#wasChunkSlow && age + transferTime > MAX_FRAME_AGE) this.markTooSlow();
     this.#chunkAt = now;
     this.#wasChunkSlow = isSlow;
+    if (chunk.kind === FrameKind.KEYFRAME) this.#recordKeyframeChunk(now, chunk);
     if (!isLastChunk(chunk) || age > MAX_FRAME_AGE) return;
     if (now > this.#pictureAt + MAX_PICTURE_GAP) this.#pictureCount = 0;
     if (!this.hasPicture) [this.#firstPictureAt, this.#firstPictureAge] = [now, age];

@@ -1,4 +1,4 @@
-// journal/playout-buffer.md has the measurements behind these constants.
+// journal/decisions/playout-buffer.md has the measurements behind these constants.
 
 import { MAX_FRAME_AGE, MILLISECOND, SECOND } from './protocol.js';
 import { SlidingMaximum } from './sliding-maximum.js';

@@ -12,7 +12,7 @@ export const MAX_MESSAGE_SIZE = 16380;
 export const MAX_AUDIO_FRAME_SIZE = 8192;
 /** The most by which a frame's timestamp may be below that of an earlier frame of the other track. */
 export const MAX_TRACK_SKEW = 2 * SECOND;
-/** Leaves room in one TLS record for the 4-byte mask of a client's WebSocket frame. */
+/** Leaves space in one TLS record for the 4-byte mask of a client's WebSocket frame. */
 const MAX_SENT_MESSAGE_SIZE = MAX_MESSAGE_SIZE - 4;
 /** In a chunk's kind byte, it says that the header ends with `presentation_offset`. */
 const PRESENTATION_OFFSET_FLAG = 0x80;

@@ -4,7 +4,7 @@
 import { FrameNumbering } from './frame-numbering.js';
 import { FrameSender } from './frame-sender.js';
 import { KeyframeLimiter } from './keyframe-limiter.js';
-import { ACTIVE_SILENCE_TIMEOUT, chooseOrigin, needsOriginWithRoom, replaceLossyStandbys, updateSlowOrigins } from './origin-choice.js';
+import { ACTIVE_SILENCE_TIMEOUT, chooseOrigin, isUnreachable, needsOriginWithCapacity, replaceLossyStandbys, updateSlowOrigins } from './origin-choice.js';
 import { CONNECTION_TIMEOUT, OriginLink, PUBLISHER_HEARTBEAT_INTERVAL, updateOriginLinks } from './origin-link.js';
 import { PathTest } from './path-test.js';
 import { MAX_FRAME_AGE, MILLISECOND, SECOND, SourceState, TuvaloError, parseMessage, toTuvaloError } from './protocol.js';
@@ -19,7 +19,7 @@ import { StallDetector } from './stall.js';
  * @typedef {object} PublicationHandler Its methods must not call the publication.
  * @property {() => string} getToken
  * @property {() => void} requestToken Asks for a fresh token.
- * @property {() => void} requestOrigins Asks for the origins' current addresses, for `setOrigins`.
+ * @property {(unreachable: string[]) => void} requestOrigins Asks for the origins' current addresses, for `setOrigins`.
  * @property {(type: 'origin' | 'keyframerequest' | 'bitrate' | 'saved' | 'gap' | 'saveerror' | 'connectionerror',
  *   detail: object) => void} handleEvent
  * @property {(error?: TuvaloError) => void} handleFinish The last call. It has no error if the match ended with every frame saved.
@@ -50,14 +50,14 @@ export class Publication {
   /** Of the latest activation. @type {FrameSender | undefined} */
   #sender;
   #buffer = new ResendBuffer();
-  #pathTest = new PathTest(this.#buffer);
+  #localStall = new StallDetector();
+  #pathTest = new PathTest(this.#buffer, this.#localStall);
   #savedThrough = 0;
   #saveStatus = new SaveStatus();
   /** The sequence up to which the active origin needs no frame. */
   #takenThrough = 0;
   #gapCount = 0;
   #keyframes;
-  #localStall = new StallDetector();
   #deadline = 0;
   #lookupAt = 0;
   /** When an origin last acknowledged bytes or had every frame. */
@@ -135,7 +135,7 @@ export class Publication {
     const link = this.#findLink(id);
     if (!link) return;
     const { match, signed: grant } = this.#grant;
-    link.heardAt = now;
+    link.lastReceivedAt = now;
     link.send({
       type: 'Publish', match, token: this.#handler.getToken(), grant, config: this.#config, client_time_us: now,
       starting: !this.#sender, backfill: true,
@@ -146,7 +146,7 @@ export class Publication {
   handleMessage(now, id, bytes) {
     const link = this.#findLink(id);
     if (!link) return;
-    link.heardAt = now;
+    link.lastReceivedAt = now;
     try {
       this.#receiveMessage(now, link, parseMessage(bytes));
     } catch (error) {
@@ -174,7 +174,7 @@ export class Publication {
     const next = chooseOrigin(now, this.#links, this.#pathTest, this.#describeActive());
     if (next) this.#activateOrigin(now, next);
     if (this.#active) replaceLossyStandbys(now, this.#links, this.#active);
-    if (this.#active && needsOriginWithRoom(this.#links, this.#active)) this.#requestOrigins(now);
+    if (this.#active && needsOriginWithCapacity(this.#links, this.#active)) this.#requestOrigins(now);
     if (this.#active && this.#sender?.sendFrames(now, this.#numbering.newestKeyframe)) this.#keyframes.addRequest(now, this.#numbering.newest);
     this.#sendEnd();
     if (this.#active && this.#saveStatus.updateReason(this.#active.status.save_error ?? '', this.#savedThrough, this.frameCount)) {
@@ -308,6 +308,7 @@ export class Publication {
       link.dialAt = now; // the timeout was the backoff
     }
     if (!link.connected && now >= link.dialAt) link.openConnection(now);
+    if (isUnreachable(now, link, this.#active, this.#localStall)) this.#requestOrigins(now);
     if (link.state === SourceState.STARVED) link.recoveredAt = now + RECOVERY_PERIOD;
     if (link.accepted && now >= link.heartbeatAt) {
       link.heartbeatAt = now + PUBLISHER_HEARTBEAT_INTERVAL;
@@ -318,7 +319,7 @@ export class Publication {
 
   /** @param {OriginLink} link */
   #getExpiryTime(link) {
-    const since = Math.min(link.heardAt, link.awaitsReceipt ? link.progressAt : Infinity);
+    const since = Math.min(link.lastReceivedAt, link.awaitsReceipt ? link.progressAt : Infinity);
     const isStandby = this.#active && this.#active !== link;
     const timeout = isStandby ? Infinity : OUTAGE_TIMEOUT + link.roundTrip + link.failureCount * TIMEOUT_INCREMENT;
     return this.#localStall.extendDeadline(since + Math.min(timeout, CONNECTION_TIMEOUT));
@@ -339,7 +340,7 @@ export class Publication {
   #describeActive() {
     const [link, sender] = [this.#active, this.#sender];
     if (!link || !sender) return undefined;
-    const silentSince = Math.max(link.heardAt, sender.activatedAt + link.clock.minRTT);
+    const silentSince = Math.max(link.lastReceivedAt, sender.activatedAt + link.clock.minRTT);
     return { link, sender, epoch: this.#grant.epoch, probeTime: this.#localStall.extendDeadline(silentSince) + ACTIVE_SILENCE_TIMEOUT };
   }
 
@@ -354,7 +355,8 @@ export class Publication {
   #requestOrigins(now) {
     if (now < this.#lookupAt) return;
     this.#lookupAt = now + LOOKUP_INTERVAL;
-    this.#handler.requestOrigins();
+    const unreachable = this.#links.filter((link) => isUnreachable(now, link, this.#active, this.#localStall));
+    this.#handler.requestOrigins(unreachable.map((link) => link.endpoint.node));
   }
 
   /** @param {number} now @param {OriginLink} link */

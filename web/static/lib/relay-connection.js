@@ -1,5 +1,5 @@
 import { ClockEstimator } from './clock.js';
-import { MILLISECOND, SECOND, SourceState, isVideo } from './protocol.js';
+import { MAX_FRAME_AGE, MILLISECOND, SECOND, SourceState, isLastChunk, isVideo } from './protocol.js';
 import { PaddingProbe } from './warm-up.js';
 
 /** @import {Chunk, Endpoint, Message} from './protocol.js' */
@@ -10,6 +10,10 @@ const SILENCE_TIMEOUT = 300 * MILLISECOND;
 const SILENCE_GAP_RATIO = 3;
 /** After a longer silence, a distant viewer's failover would lose frames. */
 const MAX_FAST_TIMEOUT = 500 * MILLISECOND;
+/** Beyond this, a viewer whose frames are old must move even sooner. */
+const VERY_DISTANT_ROUND_TRIP = 300 * MILLISECOND;
+/** What such a viewer leaves the next relay for their transfer. */
+const RESUME_MARGIN = 250 * MILLISECOND;
 /**
  * Exceeds the usual outage of a phone, and the time of one chunk on a 64 kbit/s link. It bounds
  * the peak gap and the silence timeout.
@@ -58,7 +62,7 @@ export class RelayConnection {
   clock = new ClockEstimator();
   /** That of the latest Accept or Pong. */
   roundTrip = 0;
-  heardAt = 0;
+  lastReceivedAt = 0;
   pingedAt = 0;
   /** A StreamConfig that arrived while the connection was a spare. @type {Message | undefined} */
   config;
@@ -71,6 +75,7 @@ export class RelayConnection {
 
   /** Of the latest video chunk. */
   captureTime = 0;
+  #hasVideoFrame = false;
   receivedBytes = 0;
   consumedBytes = 0;
   consumedAt = 0;
@@ -100,7 +105,10 @@ export class RelayConnection {
   /** Translates the capture time of `chunk` to the local clock. @param {number} now @param {Chunk} chunk @param {number} messageSize */
   recordChunk(now, chunk, messageSize) {
     chunk.capture_time = this.clock.toLocal(now, chunk.capture_time);
-    if (isVideo(chunk.kind)) this.captureTime = chunk.capture_time;
+    if (isVideo(chunk.kind)) {
+      this.captureTime = chunk.capture_time;
+      this.#hasVideoFrame ||= isLastChunk(chunk);
+    }
     this.frameDeadline = Infinity;
     this.receivedBytes += messageSize;
   }
@@ -122,8 +130,16 @@ export class RelayConnection {
   getSilenceTimeout(peakGap) {
     // While bbr probes the round-trip time, one chunk takes up to three round trips. The third
     // passes while the standby answers.
-    const timeout = Math.max(Math.min(SILENCE_GAP_RATIO * peakGap, MAX_GAP), 2 * this.clock.minRTT, SILENCE_TIMEOUT);
-    return this.level === 'full' ? Math.min(timeout, MAX_FAST_TIMEOUT) : timeout;
+    const { minRTT } = this.clock;
+    let timeout = Math.max(Math.min(SILENCE_GAP_RATIO * peakGap, MAX_GAP), 2 * minRTT);
+    if (this.level === 'full') {
+      timeout = Math.min(timeout, MAX_FAST_TIMEOUT);
+      if (minRTT > VERY_DISTANT_ROUND_TRIP && this.#hasVideoFrame) {
+        // The standby's Ping and the Resume each take a round trip of the next frame's remaining time.
+        timeout = Math.min(timeout, this.captureTime + MAX_FRAME_AGE - 2 * minRTT - RESUME_MARGIN - this.lastReceivedAt);
+      }
+    }
+    return Math.max(timeout, SILENCE_TIMEOUT);
   }
 
   /** Yields the Ack and the Ping if they are due. @param {number} now @returns {Generator<Message>} */

@@ -1,7 +1,7 @@
 // When and where a subscription opens its spares, like internal/session/subscription/dialer.go.
 
 import { getBackoff } from './driver.js';
-import { MILLISECOND, SECOND } from './protocol.js';
+import { MILLISECOND, SECOND, SourceState } from './protocol.js';
 import { DISTANT_ROUND_TRIP, MAX_GAP, MAX_IDLE_DELAY, OUTAGE_GAP } from './relay-connection.js';
 import { FULL_TICKET_INTERVAL, TicketSchedule } from './ticket-schedule.js';
 
@@ -72,6 +72,8 @@ export class RelayDialer {
   #hadSecondCandidate = false;
   /** True from a PeerAvailable until a ticket lists several relays. */
   #expectsPeer = false;
+  /** When to ask whether an announced peer can replace a standby in another site. */
+  #siteRenewalAt = Infinity;
   /** MIN_RENEWAL_AGE after the latest ticket. */
   #renewalAllowedAt = 0;
   /** True from #renewCandidates until the next ticket or dial. */
@@ -84,17 +86,31 @@ export class RelayDialer {
     this.#connections = connections;
   }
 
-  /** Returns a spare to close, if any. @param {number} now @param {Endpoint[]} endpoints */
+  /** Returns the spares to close. @param {number} now @param {Endpoint[]} endpoints */
   setCandidates(now, endpoints) {
     this.#candidates = endpoints.map((endpoint) => ({ endpoint, failedAt: this.#findCandidate(endpoint)?.failedAt ?? -Infinity }));
     this.#hadSecondCandidate ||= endpoints.length > 1;
     this.#expectsPeer &&= endpoints.length <= 1;
     this.#fullUntil = 0;
     this.tickets.recordSuccess();
-    const outdatedSpare = this.#awaitsRenewal ? this.#redialStandby(now) : undefined;
+    let outdatedSpares = this.#returnStandbyToSite(now);
+    if (outdatedSpares.length === 0 && this.#awaitsRenewal) outdatedSpares = this.#redialStandby(now);
     this.#awaitsRenewal = false;
     this.#renewalAllowedAt = now + MIN_RENEWAL_AGE;
-    return outdatedSpare;
+    return outdatedSpares;
+  }
+
+  /** Reports whether the ticket's first two relays are in the viewer's site. */
+  #listsStandbyInSite() {
+    return this.#candidates.length > 1 && !this.#candidates.slice(0, 2).some(({ endpoint }) => endpoint.other_site);
+  }
+
+  /** Returns the spares if the standby is in another site, and the ticket no longer puts it there. @param {number} now */
+  #returnStandbyToSite(now) {
+    const { fault, spares } = this.#connections;
+    if (fault !== 'none' || !spares[0]?.endpoint.other_site || !this.#listsStandbyInSite()) return [];
+    this.#standbyBackoff = { count: 0, dueAt: now };
+    return [...spares];
   }
 
   /** Follows a sign that the ticket's other relays have stopped. Others may have started since. @param {number} now */
@@ -118,9 +134,9 @@ export class RelayDialer {
   #redialStandby(now) {
     const { fault, spares: [spare] } = this.#connections;
     const hasUntriedRelay = this.#candidates.some((candidate) => this.#getFailureTime(candidate) === -Infinity);
-    if (fault !== 'none' || !hasUntriedRelay) return undefined;
+    if (fault !== 'none' || !hasUntriedRelay) return [];
     this.#standbyBackoff.dueAt = now;
-    return spare && !spare.accepted && !this.#findCandidate(spare.endpoint) ? spare : undefined;
+    return spare && !spare.accepted && !this.#findCandidate(spare.endpoint) ? [spare] : [];
   }
 
   clearCandidates() {
@@ -128,9 +144,9 @@ export class RelayDialer {
   }
 
   /** @param {number} now */
-  waitForRoom(now) {
+  waitForCapacity(now) {
     this.#fullUntil = now + 2 * FULL_TICKET_INTERVAL;
-    this.tickets.waitForRoom(now);
+    this.tickets.waitForCapacity(now);
   }
 
   /** @param {number} now @param {Endpoint} endpoint */
@@ -153,6 +169,9 @@ export class RelayDialer {
     this.#expectsPeer = this.#candidates.length === 1;
     this.#standbyBackoff = { count: 0, dueAt: Infinity };
     this.tickets.resetInterval(now);
+    if (this.#candidates.length > 1 && !this.#listsStandbyInSite()) {
+      this.#siteRenewalAt = now + MIN_RENEWAL_AGE + this.#drawStandbyDelay(); // by then the ticket's server knows the peer too
+    }
   }
 
   recordStandbySuccess() {
@@ -177,6 +196,10 @@ export class RelayDialer {
   takeEndpoint(now) {
     this.#updateBackoffs(now);
     if (this.#candidates.length === 1) this.#renewSingleRelayTicket(now);
+    if (now >= this.#siteRenewalAt) {
+      this.#siteRenewalAt = Infinity;
+      this.tickets.isNeeded ||= !this.#listsStandbyInSite();
+    }
     const { fault } = this.#connections;
     const hasFault = fault !== 'none';
     if (now < this.#getDialTime()) return undefined;
@@ -248,11 +271,15 @@ export class RelayDialer {
       this.#hasPlannedStandby = true;
       standby.dueAt = now + Math.min(current.standbyDelay, BUSY_STANDBY_DELAY);
     } else if (standby.dueAt === Infinity) {
-      const nearDelay = this.isRelayBusy ? BUSY_STANDBY_DELAY : STANDBY_DELAY;
-      const initialDelay = current.isDistant ? DISTANT_STANDBY_DELAY : nearDelay;
-      const delay = Math.min(initialDelay * 2 ** Math.max(standby.count - 1, 0), MAX_STANDBY_DELAY);
-      standby.dueAt = now + delay - Math.floor(Math.random() * (delay - delay / 8));
+      standby.dueAt = now + this.#drawStandbyDelay();
     }
+  }
+
+  #drawStandbyDelay() {
+    const nearDelay = this.isRelayBusy ? BUSY_STANDBY_DELAY : STANDBY_DELAY;
+    const initialDelay = this.#connections.current?.isDistant ? DISTANT_STANDBY_DELAY : nearDelay;
+    const delay = Math.min(initialDelay * 2 ** Math.max(this.#standbyBackoff.count - 1, 0), MAX_STANDBY_DELAY);
+    return delay - Math.floor(Math.random() * (delay - delay / 8));
   }
 
   #getDialTime() {
@@ -263,19 +290,20 @@ export class RelayDialer {
 
   /** Returns until when the viewer waits for its spares during a fault. */
   #getHedgeTime() {
-    const { spares, faultAt } = this.#connections;
+    const { current, spares, fault, faultAt } = this.#connections;
     const [first] = spares;
     if (!first) return 0;
     const outage = this.#getExpectedOutage();
     if (!first.isStandby || !first.accepted) return first.dialedAt + spares.length * HEDGE_DELAY + outage;
     // A silent standby has no handshake to wait for.
-    const wait = (spares.length - (first.heardAt < faultAt ? 1 : 0)) * HEDGE_DELAY;
+    const wait = (spares.length - (first.lastReceivedAt < faultAt ? 1 : 0)) * HEDGE_DELAY;
     const roundTrip = first.clock.minRTT;
     // A distant relay, such as one in another site, must be dialed earlier to resume by the same time.
-    const hasOtherSite = this.#candidates.some(({ endpoint }) => endpoint.other_site);
-    const nextRoundTrip = hasOtherSite ? Math.max(roundTrip, DISTANT_ROUND_TRIP) : roundTrip;
+    const isDraining = fault === 'state' && current?.state === SourceState.DRAINING; // its frames still arrive
+    const dialsEarly = !isDraining && this.#candidates.some(({ endpoint }) => endpoint.other_site);
+    const nextRoundTrip = dialsEarly ? Math.max(roundTrip, DISTANT_ROUND_TRIP) : roundTrip;
     // A standby that is merely busy answers before that dial has begun its TLS handshake.
-    const margin = hasOtherSite ? MAX_IDLE_DELAY : PROBE_MARGIN;
+    const margin = dialsEarly ? MAX_IDLE_DELAY : PROBE_MARGIN;
     return faultAt + Math.max(wait - DIAL_ROUND_TRIPS * nextRoundTrip, roundTrip + margin) + outage;
   }
 
@@ -295,7 +323,7 @@ export class RelayDialer {
     const { current, spares } = this.#connections;
     if (spares.some((spare) => spare.endpoint.node === node)) return Infinity;
     if (current?.endpoint.node !== node) return 0;
-    return current.silent ? current.heardAt + REDIAL_TIMEOUT : Infinity;
+    return current.silent ? current.lastReceivedAt + REDIAL_TIMEOUT : Infinity;
   }
 
   /** @param {Endpoint} endpoint */

@@ -57,7 +57,7 @@ export class Subscription {
     this.#handler = handler;
     const tracks = ['video', ...audio ? ['audio'] : [], ...events ? ['events'] : []];
     this.#capabilities = {
-      base_layer_only: maxLayer === 0, ...(maxLayer !== 1 && { layer_count: MAX_LAYER_COUNT }),
+      base_layer_only: maxLayer === 0, accepts_rebalancing: true, ...(maxLayer !== 1 && { layer_count: MAX_LAYER_COUNT }),
       ...(tracks.length > 1 && { tracks }), ...(acceptsReordering && { accepts_reordering: true }),
     };
     this.#waits = waits;
@@ -109,12 +109,11 @@ export class Subscription {
     if (this.#identity.shouldFollowTicket(ticket)) this.#leaveMatch();
     this.#checkIdentity('incarnation', ticket.incarnation);
     this.#identity.recordTicket(now, ticket);
-    const outdatedSpare = this.#failover.dialer.setCandidates(now, ticket.relays ?? []);
-    if (outdatedSpare) this.#failover.closeConnection(outdatedSpare);
+    for (const spare of this.#failover.dialer.setCandidates(now, ticket.relays ?? [])) this.#failover.closeConnection(spare);
     if (ticket.full && !this.#failover.current) {
       this.isFull = true;
       this.#failover.lastError = 'every relay is full';
-      if (!this.#playback.isPlaying(now)) this.#failover.dialer.waitForRoom(now);
+      if (!this.#playback.isPlaying(now)) this.#failover.dialer.waitForCapacity(now);
     }
   }
 
@@ -264,7 +263,7 @@ export class Subscription {
         break;
       case 'Pong':
         connection.addClockSample(now, message.client_time, message.server_time);
-        if (connection.isStandby) this.#playback.hasQueued = this.#failover.recordStandbyPong(connection, now - message.client_time);
+        if (connection.isStandby) this.#playback.hasQueued = this.#failover.recordStandbyPong(now, connection, message.server_time);
         break;
       case 'Delivery':
         this.#receiveDelivery(connection, message);

@@ -50,7 +50,7 @@ export class TicketSchedule {
   }
 
   /** @param {number} now */
-  waitForRoom(now) {
+  waitForCapacity(now) {
     this.requestAt(now + getBackoff(FULL_TICKET_INTERVAL, FULL_TICKET_INTERVAL, 0));
   }
 

@@ -1,9 +1,11 @@
 // The grid of match cards. A card keeps its element and its relative order across refreshes.
 
+import { hasScope } from '../lib/api.js';
 import { formatDuration } from '../lib/duration.js';
 import { createElement, getElement, updateChildren } from './dom.js';
 import { formatCount, formatTime } from './format.js';
 import { getMatchURL } from './site.js';
+import { getToken } from './token.js';
 
 /** @import {MatchInfo} from './site.js' */
 
@@ -12,15 +14,21 @@ const grid = getElement('matches');
 const cardsByMatch = new Map();
 
 /** @param {MatchInfo} info */
-export function getPlaybackURL({ match, state, abandoned, unrecorded }) {
-  return getMatchURL(state === 'ended' && !abandoned && !unrecorded ? 'replay' : 'watch', match);
+function offersReplay({ state, abandoned, unrecorded }) {
+  return state === 'ended' && !abandoned && !unrecorded && hasScope(getToken(), 'replay');
 }
 
 /** @param {MatchInfo} info */
-function createBadge({ state, stalled, abandoned, unrecorded }) {
+export function getPlaybackURL(info) {
+  return getMatchURL(offersReplay(info) ? 'replay' : 'watch', info.match);
+}
+
+/** @param {MatchInfo} info */
+function createBadge(info) {
+  const { state, stalled, abandoned } = info;
   if (stalled) return createElement('span', 'badge warning', 'Stalled');
   if (state === 'live') return createElement('span', 'badge live', 'Live');
-  return createElement('span', 'badge', state === 'scheduled' ? 'Upcoming' : abandoned ? 'Interrupted' : unrecorded ? 'Ended' : 'Replay');
+  return createElement('span', 'badge', state === 'scheduled' ? 'Upcoming' : abandoned ? 'Interrupted' : offersReplay(info) ? 'Replay' : 'Ended');
 }
 
 /** @param {HTMLElement} card @param {MatchInfo} info */

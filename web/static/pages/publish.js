@@ -1,4 +1,4 @@
-import { getMatchPath, hasReplayScope, validateMatchID } from '../lib/api.js';
+import { getMatchPath, hasScope, validateMatchID } from '../lib/api.js';
 import { describeState } from '../lib/messages.js';
 import { toTuvaloError } from '../lib/protocol.js';
 import { CanvasPublisher, startFrameTimer } from '../publisher.js';
@@ -45,8 +45,9 @@ function setMatchID(match = `canvas-${Math.random().toString(36).slice(2, 8)}`) 
 function showStatus(status, ...enabledControls) {
   getElement('status').textContent = status;
   for (const id of ['start', 'finish']) getElement(id, HTMLButtonElement).disabled = !enabledControls.includes(id);
-  for (const id of ['watch', 'replay']) getElement(id).hidden = !enabledControls.includes(id);
-  if (!hasReplayScope(getToken())) getElement('replay').hidden = true;
+  for (const id of /** @type {const} */ (['watch', 'replay'])) {
+    getElement(id).hidden = !enabledControls.includes(id) || !hasScope(getToken(), id);
+  }
   matchInput.disabled = !enabledControls.includes('start');
 }
 

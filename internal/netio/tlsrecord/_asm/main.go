@@ -47,7 +47,8 @@ func main() {
 	emitExpandKey()
 	emitComputePowers()
 	emitSealRecord256()
-	emitSealRecord512()
+	emitRecord512("sealRecord512", &sealer{})
+	emitRecord512("openRecord512", &sealer{isOpening: true})
 	Generate()
 }
 

@@ -17,7 +17,7 @@ func broadcastBlock(source Mem) vector {
 
 func newGroup() group { return group{ZMM(), ZMM(), ZMM(), ZMM()} }
 
-// sealer holds the registers that live throughout sealRecord512.
+// sealer holds the registers that live throughout sealRecord512 and openRecord512.
 type sealer struct {
 	roundKeys                       [roundCount + 1]vector
 	reversal, polynomial, laneCount vector
@@ -25,6 +25,8 @@ type sealer struct {
 	counters vector
 	// hash is the byte-reversed GHASH value in its first lane, and zero in the others.
 	hash vector
+	// isOpening makes the input the ciphertext, and the output the plaintext.
+	isOpening bool
 }
 
 // listHashSteps returns the code that adds ciphertext to s.hash, in parts that fit between AES rounds. It destroys ciphertext.
@@ -95,8 +97,13 @@ func (s *sealer) encryptGroups(key, output Mem) {
 	encryptGroup := func(steps []func()) {
 		for index, keystream := range s.computeKeystream(steps) {
 			PREFETCHT0(source.Offset(prefetchDistance + index*vectorSize))
-			VPXORD(source.Offset(index*vectorSize), keystream, ciphertext[index])
-			VMOVDQU64(ciphertext[index], output.Offset(index*vectorSize))
+			result := ciphertext[index]
+			if s.isOpening {
+				VMOVDQU64(source.Offset(index*vectorSize), ciphertext[index])
+				result = keystream
+			}
+			VPXORD(source.Offset(index*vectorSize), keystream, result)
+			VMOVDQU64(result, output.Offset(index*vectorSize))
 		}
 		ADDQ(U32(groupSize), source.Base)
 		ADDQ(U32(groupSize), output.Base)
@@ -133,24 +140,27 @@ func (s *sealer) encryptTail(key, output Mem) {
 	for index, keystream := range s.computeKeystream(nil) {
 		mask, blocks := selectBytes(lastIndex, index), ciphertext[index]
 		VMOVDQU8_Z(output.Offset(index*vectorSize), mask, blocks)
-		VPXORD(keystream, blocks, blocks)
-		VMOVDQU8_Z(blocks, mask, blocks)
-		VMOVDQU8(blocks, mask, output.Offset(index*vectorSize))
+		if s.isOpening {
+			VPXORD(blocks, keystream, keystream)
+			VMOVDQU8(keystream, mask, output.Offset(index*vectorSize))
+		} else {
+			VPXORD(keystream, blocks, blocks)
+			VMOVDQU8_Z(blocks, mask, blocks)
+			VMOVDQU8(blocks, mask, output.Offset(index*vectorSize))
+		}
 		VMOVDQU8_Z(tailPowers.Offset(index*vectorSize), selectBytes(lastPaddedIndex, index), powers[index])
 	}
 	s.hashGroup(ciphertext, powers)
 	ADDQ(tailSize, output.Base)
 }
 
-func emitSealRecord512() {
+func emitRecord512(name string, s *sealer) {
 	usesAVX512 = true
-	TEXT("sealRecord512", NOSPLIT, "func(k *byte, blocks *[3][16]byte, output, source *byte, groupCount, tailSize int)")
+	TEXT(name, NOSPLIT, "func(k *byte, blocks *[3][16]byte, output, source *byte, groupCount, tailSize int)")
 	key, blocks, output := loadPointer("k"), loadPointer("blocks"), loadPointer("output")
 	firstCounter, additionalData, lengths := blocks, blocks.Offset(blockSize), blocks.Offset(2*blockSize)
-	s := &sealer{
-		reversal: broadcastBlock(reversalData), polynomial: broadcastBlock(polynomialData),
-		laneCount: broadcastBlock(laneCountData), counters: broadcastBlock(firstCounter), hash: ZMM(),
-	}
+	s.reversal, s.polynomial = broadcastBlock(reversalData), broadcastBlock(polynomialData)
+	s.laneCount, s.counters, s.hash = broadcastBlock(laneCountData), broadcastBlock(firstCounter), ZMM()
 	for index := range s.roundKeys {
 		s.roundKeys[index] = broadcastBlock(key.Offset(roundKeysOffset + index*blockSize))
 	}

@@ -1,7 +1,7 @@
 // Package audience runs simulated browsers: the real client's state machine, on
 // real TCP, TLS and WebSocket connections, behind the link model of package link.
 //
-// Bytes are read from a socket only while the link's queue has room, so a slow
+// Bytes are read from a socket only while the link's queue has space, so a slow
 // link pushes back on the relay's kernel. They are decrypted, hashed and given to
 // the client at once, with the time at which they will have crossed the link. A few event loops poll all
 // sockets once per tick, because blocking in epoll_wait would make the relay pay

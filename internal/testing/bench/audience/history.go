@@ -14,9 +14,9 @@ const causeClient = "the client left"
 
 // connectionHistory is what the harness observed on a connection, to explain its end.
 type connectionHistory struct {
-	heardAt      time.Duration
-	lastFrameAge time.Duration
-	sourceState  protocol.SourceState // of the latest heartbeat
+	lastReceivedAt time.Duration
+	lastFrameAge   time.Duration
+	sourceState    protocol.SourceState // of the latest heartbeat
 	// end is empty while the connection is in use.
 	end string
 }
@@ -30,6 +30,9 @@ func (c *connection) recordControl(now time.Duration, data []byte) {
 	case *protocol.Heartbeat:
 		c.history.sourceState = message.State
 	case *protocol.JoinAnswer:
+		if !c.viewer.isFetchingTicket {
+			c.viewer.joinURL = ""
+		}
 		if c.viewer.recordTicket(&message.Ticket); message.IsServing {
 			c.endpoint = message.Ticket.Relays[0]
 		}
@@ -59,7 +62,7 @@ func (c *connection) recordOverload(now time.Duration) {
 func (c *connection) recordEnd(now time.Duration, cause string) {
 	if h := &c.history; c == c.viewer.current && h.end == "" {
 		h.end = fmt.Sprintf("%s at %v, after %v of silence, frame age %v, source %v", cause, now.Round(time.Millisecond),
-			(now - h.heardAt).Round(time.Millisecond), h.lastFrameAge.Round(time.Millisecond), h.sourceState)
+			(now - h.lastReceivedAt).Round(time.Millisecond), h.lastFrameAge.Round(time.Millisecond), h.sourceState)
 		c.viewer.recorder.RecordDisconnect(now)
 	}
 }

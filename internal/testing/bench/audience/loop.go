@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"tuvalo.example/spectator/internal/node/prefetch"
+	"tuvalo.example/spectator/internal/session/subscription"
 	"tuvalo.example/spectator/internal/testing/bench/checker"
 	"tuvalo.example/spectator/internal/testing/bench/population"
 )
@@ -96,12 +98,31 @@ func (l *loop) readSockets() {
 	l.poller.pollSockets(len(l.connections), func(descriptor int, hungUp bool) {
 		ready = append(ready, readyConnection{l.connections[descriptor], hungUp})
 	})
-	for _, c := range ready {
+	for index, c := range ready {
+		prefetchConnections(ready[index:])
 		c.handleReadable(l.getRunTime(), c.hasHangUpEvent)
 		l.rescheduleViewer(c.viewer)
 	}
 	clear(ready)
 	l.readyConnections = ready
+}
+
+// prefetchConnections starts to load the state of the next three connections, which has left the cache since
+// their previous frame. Each call follows a connection's pointers one step further.
+func prefetchConnections(ready []readyConnection) {
+	if len(ready) > 2 {
+		prefetch.LoadValue(ready[2].connection)
+	}
+	for _, c := range ready[:min(len(ready), 2)] {
+		prefetch.LoadValue(c.socket)
+		prefetch.LoadValue(c.viewer)
+	}
+	v := ready[0].viewer
+	prefetch.LoadValue(v.recorder)
+	prefetch.LoadValue(v.plan)
+	if session, ok := v.session.(*subscription.Session); ok {
+		prefetch.LoadValue(session)
+	}
 }
 
 func (l *loop) rescheduleViewer(v *viewer) {

@@ -14,7 +14,7 @@ const (
 )
 
 // prepareForStorms keeps costs that separate browsers would not have out of a reconnection
-// storm, until the caller calls stop. See journal/reconnection-storm.md.
+// storm, until the caller calls stop. See journal/decisions/reconnection-storm.md.
 func (w *worker) prepareForStorms() (stop func()) {
 	viewerCount := w.Scenario.CountViewers() / w.WorkerCount
 	previousGCPercent := debug.SetGCPercent(gcPercent)

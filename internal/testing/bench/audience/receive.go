@@ -41,7 +41,7 @@ const (
 // buffer and the simulated queue behind it.
 type queueLimits struct {
 	receiveBufferBytes, simulatedBytes int
-	// minReadBytes is the room for which a full queue waits.
+	// minReadBytes is the space for which a full queue waits.
 	minReadBytes int
 	// segmentBytes is the largest TCP segment if the receive buffer is small.
 	segmentBytes int
@@ -78,16 +78,16 @@ func (c *connection) handleReadable(now time.Duration, hungUp bool) {
 	}
 }
 
-// readSocket moves bytes from the receive buffer to the link while its queue has room.
+// readSocket moves bytes from the receive buffer to the link while its queue has space.
 func (c *connection) readSocket(now time.Duration) {
 	v := c.viewer
 	for c.readable {
-		room := v.limits.simulatedBytes - v.link.GetBacklog(now)
-		if missing := v.limits.minReadBytes - room; missing > 0 {
+		capacity := v.limits.simulatedBytes - v.link.GetBacklog(now)
+		if missing := v.limits.minReadBytes - capacity; missing > 0 {
 			v.readAt = min(v.readAt, max(v.link.GetFinishTime(now, missing), now+pollInterval))
 			return
 		}
-		limit, start := min(room, readBufferSize), c.socket.wireOffset
+		limit, start := min(capacity, readBufferSize), c.socket.wireOffset
 		plaintext, records, readError := c.socket.readRecords(limit)
 		readCount := int(c.socket.wireOffset - start)
 		c.readable = readCount == limit || c.hungUp && readCount > 0
@@ -173,7 +173,7 @@ func (c *connection) deliverMessage(message []byte, leftServerAt, arrivesAt time
 		if !completesFrame {
 			c.recordControl(now, message)
 		}
-		c.history.heardAt = now
+		c.history.lastReceivedAt = now
 		if v.session.HandleMessage(now, c.id, message); completesFrame {
 			receipt.LeftServerAt = leftServerAt
 			receipt.ArrivedAt, receipt.Presented, receipt.IsFromOtherSite = now, v.presented, v.usesOtherSite

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tuvalo.example/spectator/internal/netio/rawsocket"
+	"tuvalo.example/spectator/internal/netio/tlsrecord"
 	"tuvalo.example/spectator/internal/testing/bench/kernellink"
 )
 
@@ -60,6 +61,12 @@ type socket struct {
 	// recordHeader and recordOffset follow the TLS record that input continues.
 	recordHeader [tlsRecordHeaderSize]byte
 	recordOffset int
+
+	// opener replaces the tls.Conn as the reader, which has then read recordCount records since its handshake.
+	opener      tlsrecord.Opener
+	recordCount uint64
+	// partialRecord is the start of the record that opener gets next.
+	partialRecord []byte
 }
 
 // Read never crosses the end of a TLS record, so that readRecords can tell where
@@ -87,13 +94,21 @@ func (s *socket) Read(buffer []byte) (count int, err error) {
 	count = copy(buffer, s.input[:min(len(s.input), recordSize-s.recordOffset)])
 	s.input = s.input[count:]
 	if s.recordOffset += count; s.recordOffset == recordSize {
-		s.recordOffset = 0
+		if s.recordOffset = 0; s.isUpgrading {
+			s.recordCount++
+		}
 	}
 	return count, err
 }
 
-func (s *socket) getRecordSize() int {
-	return tlsRecordHeaderSize + int(binary.BigEndian.Uint16(s.recordHeader[tlsRecordHeaderSize-2:]))
+func (s *socket) getRecordSize() int { return parseRecordSize(s.recordHeader[:]) }
+
+// parseRecordSize returns the size of the record that data starts, or that of its header while that is incomplete.
+func parseRecordSize(data []byte) int {
+	if len(data) < tlsRecordHeaderSize {
+		return tlsRecordHeaderSize
+	}
+	return tlsRecordHeaderSize + int(binary.BigEndian.Uint16(data[tlsRecordHeaderSize-2:]))
 }
 
 // countRemainingRecordBytes returns how many unread bytes are known to belong to the current record.
@@ -136,6 +151,9 @@ func (s *socket) readRecords(limit int) (plaintext []byte, records []recordEnd, 
 	if s.wireOffset += int64(count); s.tls == nil {
 		return s.buffers.wire[:count], nil, nil
 	}
+	if s.opener.IsStarted() {
+		return s.openRecords(s.buffers.wire[:count])
+	}
 	if len(s.input) > 0 {
 		s.input = append(s.input, s.buffers.wire[:count]...) // the handshake read past its end
 	} else {
@@ -150,7 +168,34 @@ func (s *socket) readRecords(limit int) (plaintext []byte, records []recordEnd, 
 	if s.buffers.records = records; errors.Is(err, unix.EAGAIN) {
 		err = nil
 	}
+	if err == nil && s.recordOffset == 0 { // the tls.Conn holds no input
+		s.opener.Start(s.tls, s.recordCount)
+	}
 	return s.buffers.plaintext[:length], records, err
+}
+
+// openRecords decrypts from the loop's buffer, and copies only a record that wire does not hold whole.
+func (s *socket) openRecords(wire []byte) (plaintext []byte, records []recordEnd, err error) {
+	plaintext, records = s.buffers.plaintext[:0], s.buffers.records[:0]
+	for len(wire) > 0 && err == nil {
+		var record []byte
+		if size := parseRecordSize(wire); len(s.partialRecord) == 0 && size <= len(wire) {
+			record, wire = wire[:size], wire[size:]
+		} else {
+			count := min(parseRecordSize(s.partialRecord)-len(s.partialRecord), len(wire))
+			s.partialRecord, wire = append(s.partialRecord, wire[:count]...), wire[count:]
+			if len(s.partialRecord) < parseRecordSize(s.partialRecord) {
+				continue
+			}
+			record, s.partialRecord = s.partialRecord, s.partialRecord[:0]
+		}
+		previousSize := len(plaintext)
+		plaintext, err = s.opener.AppendContent(plaintext, record)
+		s.plaintextOffset += int64(len(plaintext) - previousSize)
+		records = append(records, recordEnd{s.wireOffset - int64(len(wire)), s.plaintextOffset})
+	}
+	s.buffers.records = records
+	return plaintext, records, err
 }
 
 // writeFrame writes frame as one TLS record.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -59,5 +60,21 @@ func TestServersOfTheOwnSiteComeFirst(t *testing.T) {
 	slices.Sort(urls[2:])
 	if expected := []string{"b", "e", "a", "c", "d", "f"}; !slices.Equal(urls, expected) {
 		t.Errorf("the sorted parts of the list are %v; expected %v", urls, expected)
+	}
+}
+
+func TestTicketRequestNamesTheViewersSite(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var site string
+	relay := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		site = request.URL.Query().Get(protocol.SiteParameter)
+		cancel()
+	}))
+	source := testenv.Must(scenario.Parse([]byte(strings.Replace(ticketScenario, "relays: 1", "relays: 1, sites: 1", 1))))(t)
+	_, _ = Run(ctx, Config{Scenario: source, WorkerCount: 1, Start: clock.Now(), Coordinators: []string{relay.URL}}) // it returns the cancellation
+	if relay.Close(); site != "site-0" {
+		t.Errorf("the request has the site %q; expected site-0", site)
 	}
 }

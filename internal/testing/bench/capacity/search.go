@@ -17,7 +17,7 @@ const (
 )
 
 // search finds the largest viewer count that passes. The failure that would end it is repeated once,
-// because a shared machine can be a quarter slower for half a minute. See journal/load-generator.md.
+// because a shared machine can be a quarter slower for half a minute. See journal/decisions/load-generator.md.
 type search struct {
 	// highestPass is the result, or 0 if no count has passed.
 	highestPass int

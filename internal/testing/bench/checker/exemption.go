@@ -10,7 +10,7 @@ import (
 	"tuvalo.example/spectator/internal/testing/bench/scenario"
 )
 
-// journal/t9-frame-loss-exemptions.md derives these rules.
+// journal/bugs/t9-frame-loss-exemptions.md derives these rules.
 const (
 	// No frame is exempt that was captured more than exemptionLead before its cause, more than noResumeRecovery
 	// after a no_resume viewer's relay failed, or more than encoderRecovery after the encoder's problem ended.

@@ -15,7 +15,7 @@ import (
 const maxBatchBytes = 64 << 10
 
 // frameLoop encodes, logs and sends the frames of all of a worker's matches on one goroutine.
-// A goroutine and a timer per match cost more than the encoding. See journal/wide-tree.md.
+// A goroutine and a timer per match cost more than the encoding. See journal/decisions/wide-tree.md.
 type frameLoop struct {
 	clock    runclock.Clock
 	log      *logWriter

@@ -21,7 +21,7 @@ const pollInterval = 4 * time.Millisecond
 // runtime's only processor, so no thread waits in epoll_wait.
 //
 // On loopback the sender pays for waking such a thread, so every Saved message would
-// charge the origin for work that belongs to the encoder's machine. See journal/origin-cost.md.
+// charge the origin for work that belongs to the encoder's machine. See journal/decisions/origin-cost.md.
 func pollNetwork(ctx context.Context) error {
 	reader, writer, err := os.Pipe()
 	if err != nil {

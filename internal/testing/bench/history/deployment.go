@@ -145,7 +145,7 @@ func (d *deployment) waitForHealth(ctx context.Context, formerProcess uint64) er
 			if err != nil {
 				return err
 			} else if slices.ContainsFunc(status.Nodes, isFormer) {
-				return fmt.Errorf("%s has not heard the new process", coordinator.ID)
+				return fmt.Errorf("%s has not had contact with the new process", coordinator.ID)
 			} else if replication := status.Replication; replication == nil || replication.UnderReplicatedCount > 0 ||
 				!status.HasQuorum || slices.ContainsFunc(status.Nodes, isUnready) {
 				return fmt.Errorf("%s reports: %s %s", coordinator.ID, status.Health.Watching.Summary, status.Health.Saving.Summary)

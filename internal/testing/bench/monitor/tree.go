@@ -103,7 +103,7 @@ func NewTree() *Tree {
 }
 
 // PollStatus samples until ctx is done. Each client talks to one coordinator. It
-// moves to the next when one fails, or hears from fewer than half of the nodes.
+// moves to the next when one fails, or has contact with fewer than half of the nodes.
 func (t *Tree) PollStatus(ctx context.Context, clock runclock.Clock, coordinators []*client.Client) {
 	for index := 0; clock.SleepUntil(ctx, clock.Now()+statusInterval); {
 		var status cluster.Status

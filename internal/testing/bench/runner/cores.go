@@ -8,7 +8,7 @@ import (
 const (
 	// The kernel shares a busy machine by thread, so relays that outnumber the cores
 	// starve the load generator. They then get a third of its weight, and a lack of CPU
-	// delays the product, not the measurement. See journal/wide-tree.md.
+	// delays the product, not the measurement. See journal/decisions/wide-tree.md.
 	oversubscribedNiceIncrement = 5
 	// minOversubscribedRelayCount exempts small runs, which compete with other tests in CI.
 	minOversubscribedRelayCount = 16

@@ -190,7 +190,7 @@ type ViewerGroup struct {
 	// KernelLink replaces the simulated link with a real queue, on which the relay's
 	// TCP stack meets delay and LossPercent of packet loss each way. It is off by
 	// default because it costs more CPU and needs network namespaces. Use it for
-	// any claim about a viewer's link; see journal/delay-line.md.
+	// any claim about a viewer's link; see journal/decisions/delay-line.md.
 	KernelLink  bool    `yaml:"kernel_link"`
 	LossPercent float64 `yaml:"loss_percent"`
 }

@@ -1,0 +1,26 @@
+# An unfinished match needs its third node after a restart of the other two
+
+A model found it in a review of the release. After a power loss of all nodes, with one archive node still down, an unfinished match replays its stored
+frames and then ends with `unavailable`. It gets no new epoch either. **The bug is open if the encoder does not resume.**
+
+**Cause.** A restarted node proves no absence until it has reconciled with all peers.
+
+**Fix for an encoder that resumes.** An origin's start of an epoch now says which frames it already has. A later frame comes from the encoder as it is now, and so follows
+all that the encoder knows to be saved. A restarted node that holds every frame up to such a one has lost no vote, and regains its trust without its peers.
+`TestEncoderThatContinuesRestoresTrustWithoutTheThirdNode` (now `TestEncoderThatContinuesClosesALedgerWithoutTheThirdNode`) failed without that. `TestRolledBackNodeRegainsNoTrustFromAStaleOriginOrAcrossAGap` (now `TestRolledBackNodeProvesNoAbsenceWithAStaleOriginOrAcrossAGap`) shows the limits of the rule.
+With real processes, the replay was `unavailable` before the fix, and succeeds after it.
+
+**Why the rest is not fixed.** Consider two histories of nodes A, B and C. In the first, everything loses power at once. In the second, B and
+the coordinators do, A takes a snapshot at that moment, A and C confirm more frames or an End, and A later starts on the snapshot.
+Without C, every running node has the same state in both. Any rule that answers in the first history omits confirmed frames in the second.
+The log ends that coordinators store do not help, because they are equal too. A fix needs a third durable witness of each confirmation, or must forbid restoring snapshots.
+A grant alone would need only a witness of each End. But an End could then not be confirmed while the coordinators and one archive node are down.
+
+**Way out.** Start the third node, with an empty disk if necessary. `remove-node` [now accepts](bp36-removal-after-restart.md) this case too.
+
+**Test.** `TestKnownBugHG29UnfinishedMatchNeedsItsThirdNodeAfterARestart` (now `TestUnfinishedMatchNeedsItsThirdNodeAfterARestartOfTheOthers`) was expected to fail. `TestRestoredSnapshotDoesNotReportSavedFramesAsAbsent` has the second history.
+
+## Outcome
+
+[Ledgers](../decisions/ledger-procedure.md) keep this limit, because the two histories remain equal. The replay is `unavailable`, and no decision is made, until the third node answers.
+An encoder that resumes bounds the old ledger, which is then decided without that node. `TestUnfinishedMatchNeedsItsThirdNodeAfterARestartOfTheOthers` tests this default.

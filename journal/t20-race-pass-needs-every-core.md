@@ -1,16 +1,0 @@
-# T20: the race detector's pass of CI needed every core
-
-**Found by** CI. Five tests of `internal/archive` and `internal/coordinator` failed in one run, on timeouts of etcd, of saving and of a grant.
-
-**Cause.** Both packages ran at once, with 32 tests each and the eight operator sequences. Under the race detector they need about 1,100 s of CPU time, which they had got within a minute.
-In that run the host was slower: the simulation took 193 s instead of 121. The archive's tests took 145 s instead of 64, and etcd's reads timed out over 80 times.
-The log has no measure of CPU, so the lack of it is inferred.
-
-**Fix.** That pass runs at most eight tests of a package at once. The coordinator's tests, the archive's and the operator sequences run one after another, and alone.
-Every test keeps its limits, workload and seeds.
-
-**Cost.** CI takes an estimated three minutes longer.
-
-**On a host that withheld up to 59% of the CPU time,** the race pass of the end-to-end tests still passed. With other load on top, three unit tests failed because a node did not answer within the product's timeout:
-`TestDestructiveRequestWithoutARevisionIsRefused`, `TestFindEndedMatchesNeedsOneNodeAndFencesNothing` and `TestIsolatedOriginCountsNoVoteOfAReplacedProcess`. The last read a passing state once, and now waits for the same message.
-`TestYieldLetsAWaitingReaderRun` also failed, with 1,655 yields for 100 reads. It bounded their sum, which one preempted read can exceed, and now bounds the p90.
