@@ -128,9 +128,16 @@ func TestReplacedEncoderGetsNoEndConfirmation(t *testing.T) {
 			killRoles(f.Cluster, cluster.RoleCoordinator)
 
 			conn := f.openSocket(t, url, &publish, &protocol.Activate{}, &protocol.End{Last: protocol.FrameID{Epoch: 1}})
-			time.Sleep(3 * time.Second) // the origin saves the End and fails to report it
+			result := make(chan error, 1)
+			go func() { result <- readEndResult(conn) }()
+			testenv.WaitUntil(t, testcluster.Timeout, func() error {
+				if len(result) == 0 && !strings.Contains(f.ReadLogs(t)["origin-0.log"], "an End waits for a coordinator") {
+					return errors.New("the origin has neither answered the End nor failed to report it")
+				}
+				return nil
+			})
 			testenv.RequireNoError(t, f.FindNode("coordinator-0").Start())
-			testenv.RequireCode(t, readEndResult(conn), protocol.CodeEncoderReplaced)
+			testenv.RequireCode(t, <-result, protocol.CodeEncoderReplaced)
 			testenv.RequireNoError(t, f.WaitReady(testcluster.NewContext(t)))
 			testenv.RequireNoError(t, publishOneFrame(t, f.Cluster, "final").Finish(testcluster.NewContext(t)))
 		})

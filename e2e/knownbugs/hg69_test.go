@@ -3,8 +3,13 @@
 package knownbugs
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,6 +20,17 @@ import (
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
+func checkMetric(t *testing.T, node *localcluster.Node, name string, isExpected func(float64) bool) error {
+	response := testenv.Must(http.Get(node.AdminURL + "/metrics"))(t)
+	defer response.Body.Close()
+	_, text, _ := strings.Cut(string(testenv.Must(io.ReadAll(response.Body))(t)), "\n"+name+" ")
+	var value float64
+	if testenv.Must(fmt.Sscan(text, &value))(t); !isExpected(value) {
+		return fmt.Errorf("%s of %s is %v", name, node.ID, value)
+	}
+	return nil
+}
+
 func TestKnownBugHG69ViewerWaitsForAnEndThatItsOriginLostWithoutCoordinators(t *testing.T) {
 	t.Parallel()
 	RunIsolated(t, func() {
@@ -23,7 +39,11 @@ func TestKnownBugHG69ViewerWaitsForAnEndThatItsOriginLostWithoutCoordinators(t *
 		defer relayClient.Close()
 		publisher := c.StartMatch(t, "final")
 		viewer := testcluster.StartViewer(t, relayClient, "final")
-		time.Sleep(3 * time.Second) // until the relay's snapshot has the match
+		relay := c.FindNode("relay-0")
+		testenv.WaitUntil(t, testcluster.Timeout, func() error { // until the relay's snapshot has the match
+			return cmp.Or(relayClient.Call(t.Context(), http.MethodPost, "/v1/matches/final/watch", "final", nil),
+				checkMetric(t, relay, "tuvalo_relay_tickets_total", func(count float64) bool { return count > 0 }))
+		})
 		c.FindNode("coordinator-0").Kill()
 		testenv.RequireNoError(t, publisher.Stop(testcluster.NewContext(t)))
 		viewer.Close()
@@ -31,7 +51,9 @@ func TestKnownBugHG69ViewerWaitsForAnEndThatItsOriginLostWithoutCoordinators(t *
 			c.FindNode(id).Kill()
 			testenv.RequireNoError(t, c.FindNode(id).Start())
 		}
-		time.Sleep(5 * time.Second) // exceeds the relay's lingerPeriod
+		testenv.WaitUntil(t, testcluster.Timeout, func() error {
+			return checkMetric(t, relay, "tuvalo_hosted_matches", func(count float64) bool { return count == 0 })
+		})
 
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()

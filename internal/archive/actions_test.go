@@ -11,9 +11,11 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/node/wait"
 	"tuvalo.example/spectator/internal/testing/archivetest"
+	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -25,12 +27,14 @@ func (s *sequence) startEncoder() error {
 	return nil
 }
 
-func (s *sequence) runEncoder(id string) {
+// runEncoder closes its result once the encoder has started or given up.
+func (s *sequence) runEncoder(id string) <-chan struct{} {
 	ctx, stop := context.WithCancelCause(s.t.Context())
 	s.stopEncoders = append(s.stopEncoders, stop)
+	answered := make(chan struct{})
 	s.encoders.Go(func() {
 		encoder, err := s.history.startEncoder(ctx, id)
-		if err != nil {
+		if close(answered); err != nil {
 			return
 		}
 		defer encoder.Close()
@@ -41,6 +45,7 @@ func (s *sequence) runEncoder(id string) {
 			_ = encoder.Finish(s.t.Context()) // only acknowledged frames count
 		}
 	})
+	return answered
 }
 
 func (s *sequence) stopEncoder(cause error) error {
@@ -179,10 +184,13 @@ func (s *sequence) restoreDuringOutage() error {
 	s.history.mutex.Lock()
 	keys := slices.Sorted(maps.Keys(s.history.matches))
 	s.history.mutex.Unlock()
+	var answers []<-chan struct{}
 	for _, key := range keys[:min(len(keys), 4)] {
-		s.runEncoder(key.Name())
+		answers = append(answers, s.runEncoder(key.Name()))
 	}
-	time.Sleep(membership.LivenessTimeout + 1500*time.Millisecond) // until it has given up on the nodes, and grants
+	for _, answered := range answers { // the coordinator grants once it has given up on the nodes
+		<-answered
+	}
 	return cmp.Or(err, s.visitArchives(false, 1, s.startArchive))
 }
 
@@ -254,11 +262,27 @@ func (s *sequence) deleteMatch() error {
 // setClock makes one node's clock wrong by up to ten years, and corrects the others.
 func (s *sequence) setClock() error {
 	const tenYears = 10 * 365 * 24 * time.Hour
-	if slices.ContainsFunc(s.archives, func(a *deployedArchive) bool { return a.clockOffset.Swap(0) != 0 }) {
-		time.Sleep(1300 * time.Millisecond) // until the coordinator has the corrected reading
+	for _, a := range s.archives {
+		if a.clockOffset.Swap(0) != 0 && s.stopByID[a.id] != nil && s.stopByID[coordinatorID] != nil {
+			s.waitForCorrectClock(a.id)
+		}
 	}
 	s.archives[s.random.IntN(len(s.archives))].clockOffset.Store(s.random.Int64N(int64(2*tenYears)) - int64(tenYears))
 	return nil
+}
+
+// waitForCorrectClock waits until the coordinator has no wrong reading of the clock of node id.
+func (s *sequence) waitForCorrectClock(id string) {
+	testenv.WaitUntil(s.t, testTimeout, func() error {
+		var status cluster.Status
+		err := s.callAPI(http.MethodGet, "/v1/status", &status)
+		for _, member := range status.Nodes {
+			if member.ID == id && member.Live && !member.Load.WallTime.IsZero() && time.Since(member.Load.WallTime).Abs() > time.Minute {
+				return fmt.Errorf("the coordinator has the wall time %v of %s", member.Load.WallTime, id)
+			}
+		}
+		return err
+	})
 }
 
 func (s *sequence) endMatch() error {

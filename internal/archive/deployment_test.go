@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -79,6 +80,7 @@ type deployedArchive struct {
 	id          string
 	disk        *archivetest.Disk // nil once destroyed
 	server      *server           // of the last start
+	runtime     *node.Runtime     // of the last start
 	clockOffset atomic.Int64
 }
 
@@ -183,9 +185,9 @@ func (d *deployment) addArchiveWithDisk(disk *archivetest.Disk) *deployedArchive
 }
 
 func (d *deployment) startArchive(a *deployedArchive) {
-	disk := a.disk
+	disk, delayID := a.disk, nodeIDs[slices.Index(d.archives, a)%len(nodeIDs)]
 	opened := make(chan struct{})
-	d.startNode(a.id, func(ctx context.Context, runtime *node.Runtime) error {
+	a.runtime = d.startNode(a.id, func(ctx context.Context, runtime *node.Runtime) error {
 		peers := nodeapi.NewClient(runtime.Membership.View, nil)
 		defer peers.Close()
 		s, err := openServer(d.config, environment{
@@ -202,7 +204,13 @@ func (d *deployment) startArchive(a *deployedArchive) {
 			load.WallTime = time.Now().Add(time.Duration(a.clockOffset.Load()))
 			return load
 		})
-		return s.run(ctx, func(ctx context.Context) error { return runtime.ServeInternalHTTP(ctx, s.newHandler(ctx)) })
+		return s.run(ctx, func(ctx context.Context) error {
+			handler := s.newHandler(ctx)
+			return runtime.ServeInternalHTTP(ctx, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+				injectDelay(delayID, request)
+				handler.ServeHTTP(w, request)
+			}))
+		})
 	})
 	<-opened
 }
@@ -210,6 +218,23 @@ func (d *deployment) startArchive(a *deployedArchive) {
 func (d *deployment) cutPower(a *deployedArchive) {
 	a.disk = a.disk.CutPower()
 	d.stopNode(a.id)
+}
+
+// waitForStoredLogEnd waits until etcd has a log end of a that includes all of its present records.
+func (d *deployment) waitForStoredLogEnd(a *deployedArchive) {
+	d.t.Helper()
+	expected := a.server.store.GetLogEnd()
+	testenv.WaitUntil(d.t, testTimeout, func() error {
+		page, err := a.runtime.Membership.ListCurrentMatches(d.t.Context())
+		if err != nil {
+			return err
+		}
+		stored := page.LogEnds[len(page.LogEnds)-1] // the others are from heartbeats
+		if stored.Disk != expected.Disk || cmp.Or(cmp.Compare(stored.Segment, expected.Segment), cmp.Compare(stored.Offset, expected.Offset)) < 0 {
+			return fmt.Errorf("etcd has the log end %+v of %s; expected at least %+v", stored, a.id, expected)
+		}
+		return nil
+	})
 }
 
 func (d *deployment) callAPI(method, path string, result any) error {

@@ -97,7 +97,9 @@ func TestRollbackOfTwoDisksOfAnUnfinishedMatchIsALoss(t *testing.T) {
 	encoder.waitUntilSaved(t)
 	encoder.Close()
 
-	time.Sleep(2 * auditPeriod) // until etcd has the end of each log
+	for index := range snapshots {
+		d.waitForStoredLogEnd(d.archives[index])
+	}
 	for index, snapshot := range snapshots {
 		d.cutPower(d.archives[index])
 		d.archives[index].disk = snapshot

@@ -45,6 +45,7 @@ type fixture struct {
 	stopByID     map[string]func()
 	stallingIDs  sync.Map
 	lastStore    *store.Store // of the coordinator that started last
+	serversByID  sync.Map     // the *server of each coordinator's last start
 
 	mutex             sync.Mutex
 	encoderStatus     map[string]protocol.EncoderStatus // by origin
@@ -147,10 +148,19 @@ func (f *fixture) prepareCoordinator(member *localcluster.Node) func(context.Con
 	s := testenv.Must(newServer(runtime, f.config))(f.t)
 	s.fencer, s.probeOrigin, f.lastStore = f, f.answerProbe, s.store
 	s.catalog.Nodes = fixtureArchives{fixture: f}
+	f.serversByID.Store(member.ID, s)
 	return func(ctx context.Context) {
 		if err := runtime.Run(ctx, s.run); err != nil {
 			f.t.Errorf("%s failed: %v", member.ID, err)
 		}
+	}
+}
+
+// waitForCompleteRegistries waits until the coordinators can take a node for down.
+func (f *fixture) waitForCompleteRegistries() {
+	f.t.Helper()
+	for id, started := range f.serversByID.Range {
+		f.waitForCondition(fmt.Sprint("the registry of ", id, " is complete"), started.(*server).registry.IsComplete)
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
@@ -121,7 +120,7 @@ func TestCoordinatorAnnouncesItsExitOnlyAfterEtcdHasStopped(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, replicatedSpec, Config{})
 	f.startMatch(2, "a")
-	time.Sleep(membership.LivenessTimeout + membership.HeartbeatInterval) // until then, no node counts as down
+	f.waitForCompleteRegistries()
 	leaving := f.coordinators[2]
 	connection := testenv.Must(net.Dial("tcp", leaving.Public.String()))(t)
 	defer connection.Close()

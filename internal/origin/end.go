@@ -77,6 +77,7 @@ func (p *encoderPeer) commitEnd(ctx context.Context, writer *replicator.Writer, 
 		return err
 	}
 	if writer != nil && !p.knowsEveryFence() {
+		p.origin.Logger.Info("an End waits for a coordinator to verify its epoch", "match", p.assignment.Match, "epoch", last.Epoch)
 		// This wait ignores ctx, so that viewers get the End even if the encoder has left.
 		if err := <-finalResult; isReplaced(err) || isRetryable(err) {
 			return err

@@ -35,7 +35,6 @@ func newServerConfig() *tls.Config {
 
 // acceptClient calls startClient, which must not block, and performs the handshake.
 func acceptClient(t *testing.T, config *tls.Config, startClient func(address string)) *testServer {
-	requireInstructions(t)
 	listener := testenv.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))(t)
 	defer listener.Close()
 	testenv.RequireNoError(t, listener.SetDeadline(time.Now().Add(testTimeout)))
@@ -107,6 +106,9 @@ func (c *testClient) requestKeyUpdate(s *testServer) {
 }
 
 func TestBothWritersShareOneSequenceAcrossKeyUpdates(t *testing.T) {
+	if checkFallback(t) {
+		return
+	}
 	s, c := connectSealed(t)
 	large := string(createRandomBytes(2*maxContentSize + 1))
 	for range 3 {
@@ -122,6 +124,9 @@ func TestBothWritersShareOneSequenceAcrossKeyUpdates(t *testing.T) {
 }
 
 func TestKeyIsReplacedAtItsRecordLimit(t *testing.T) {
+	if checkFallback(t) {
+		return
+	}
 	s, _ := connectSealed(t)
 	secret := s.records.keyLog.secret
 	s.records.sequence = maxRecordsPerKey - 1
@@ -136,6 +141,9 @@ func TestKeyIsReplacedAtItsRecordLimit(t *testing.T) {
 }
 
 func TestRequestedKeyUpdateMayFollowOneOfTheSealer(t *testing.T) {
+	if checkFallback(t) {
+		return
+	}
 	s, c := connectSealed(t)
 	testenv.Must(s.wire.Write(s.records.appendKeyUpdate(nil)))(t)
 	c.requestKeyUpdate(s)
@@ -145,6 +153,9 @@ func TestRequestedKeyUpdateMayFollowOneOfTheSealer(t *testing.T) {
 }
 
 func TestAlertReachesThePeerAndEndsTheOutput(t *testing.T) {
+	if checkFallback(t) {
+		return
+	}
 	s, c := connectSealed(t)
 	s.sendSealed("before")
 	c.sequence++
@@ -158,6 +169,9 @@ func TestAlertReachesThePeerAndEndsTheOutput(t *testing.T) {
 }
 
 func TestCloseNotifyFollowsSealedRecords(t *testing.T) {
+	if checkFallback(t) {
+		return
+	}
 	s, c := connectSealed(t)
 	s.sendSealed("last")
 	testenv.RequireNoError(t, s.encrypted.CloseWrite())
@@ -165,6 +179,9 @@ func TestCloseNotifyFollowsSealedRecords(t *testing.T) {
 }
 
 func TestRecordThatCannotBeOpenedIsNotSent(t *testing.T) {
+	if checkFallback(t) {
+		return
+	}
 	s, c := connectSealed(t)
 	s.records.shadowSequence++
 	_, err := s.encrypted.Write([]byte("secret"))
@@ -195,11 +212,16 @@ func TestOtherConnectionsStayWithTheStandardLibrary(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, c := connect(t, newServerConfig())
-			testenv.RequireEqual(t, "StartSealing", s.records.StartSealing(), false)
-			testenv.Must(s.encrypted.Write([]byte("library")))(t)
-			expectText(t, c, "library")
+			requireStandardOutput(t, s, c)
 		})
 	}
+}
+
+func requireStandardOutput(t *testing.T, s *testServer, c *testClient) {
+	t.Helper()
+	testenv.RequireEqual(t, "StartSealing", s.records.StartSealing(), false)
+	testenv.Must(s.encrypted.Write([]byte("library")))(t)
+	expectText(t, c, "library")
 }
 
 // connectOpenSSL returns the standard input and output of s_client.
@@ -216,6 +238,9 @@ func connectOpenSSL(t *testing.T, suite string) (s *testServer, input io.Writer,
 }
 
 func TestOpenSSLOpensRecordsAcrossItsKeyUpdates(t *testing.T) {
+	if checkFallback(t) {
+		return
+	}
 	s, input, output := connectOpenSSL(t, "TLS_AES_128_GCM_SHA256")
 	testenv.RequireEqual(t, "StartSealing", s.records.StartSealing(), true)
 	// Without input from the kernel, a Read then returns after the KeyUpdate.

@@ -2,6 +2,7 @@ package tlsrecord
 
 import (
 	"bytes"
+	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -12,14 +13,19 @@ import (
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
-func requireInstructions(t testing.TB) {
-	if len(vectorSizes) == 0 {
-		t.Skip("the CPU lacks VAES")
+// checkFallback returns false on a CPU with VAES. On any other, it asserts that crypto/tls keeps a connection's records.
+func checkFallback(t *testing.T) bool {
+	if len(vectorSizes) > 0 {
+		return false
 	}
+	testenv.RequireErrorContains(t, CheckSupport(), "the CPU lacks VAES")
+	s, c := connectGoClient(t, newServerConfig(), new(tls.Config))
+	requireStandardOutput(t, s, c)
+	return true
 }
 
 func runVectorSizes(t *testing.T, test func(t *testing.T, vectorSize int)) {
-	requireInstructions(t)
+	checkFallback(t)
 	for _, vectorSize := range vectorSizes {
 		t.Run(fmt.Sprint(8*vectorSize, "_bits"), func(t *testing.T) { test(t, vectorSize) })
 	}
@@ -32,8 +38,9 @@ func createRandomBytes(size int) []byte {
 }
 
 func TestSelfTestPasses(t *testing.T) {
-	requireInstructions(t)
-	testenv.RequireNoError(t, CheckSupport())
+	if !checkFallback(t) {
+		testenv.RequireNoError(t, CheckSupport())
+	}
 }
 
 func TestRecordsEqualTheStandardLibraryAtEveryLengthAndAlignment(t *testing.T) {
@@ -99,10 +106,10 @@ func checkGuardedBuffers(t *testing.T, vectorSize int) {
 }
 
 func FuzzRecordEqualsTheStandardLibrary(f *testing.F) {
-	requireInstructions(f)
 	f.Add([]byte{}, []byte{}, uint8(23), uint16(0))
 	f.Add(bytes.Repeat([]byte{0xff}, 28), bytes.Repeat([]byte{0xff}, maxGroupSize), uint8(21), uint16(3))
 	f.Fuzz(func(t *testing.T, material, pattern []byte, kind uint8, repeatCount uint16) {
+		checkFallback(t)
 		material = append(bytes.Clone(material), make([]byte, 28)...)
 		key, nonce := [16]byte(material), [12]byte(material[16:])
 		content := bytes.Repeat(pattern, 1+int(repeatCount)%(maxContentSize/(len(pattern)+1)+1))
@@ -119,7 +126,6 @@ func FuzzRecordEqualsTheStandardLibrary(f *testing.F) {
 }
 
 func BenchmarkSealing(b *testing.B) {
-	requireInstructions(b)
 	for name, size := range map[string]int{"heartbeat": 24, "frame": 10_400} {
 		content, output := make([]byte, size), make([]byte, 0, 2*maxContentSize)
 		for _, vectorSize := range vectorSizes {

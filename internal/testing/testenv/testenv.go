@@ -34,7 +34,7 @@ func RequireProgram(t testing.TB, name string) string {
 	t.Helper()
 	path, err := exec.LookPath(name)
 	if err != nil {
-		skipOrFail(t, "this test requires "+name+" on PATH")
+		SkipOrFail(t, "this test requires "+name+" on PATH")
 	}
 	return path
 }
@@ -43,7 +43,7 @@ func RequireProgram(t testing.TB, name string) string {
 func RequireRoot(t testing.TB) {
 	t.Helper()
 	if os.Geteuid() != 0 {
-		skipOrFail(t, "this test requires root")
+		SkipOrFail(t, "this test requires root")
 	}
 }
 
@@ -56,7 +56,8 @@ func RequireLongTests(t testing.TB) {
 	}
 }
 
-func skipOrFail(t testing.TB, reason string) {
+// SkipOrFail skips the test for reason, or fails it if CI=true.
+func SkipOrFail(t testing.TB, reason string) {
 	t.Helper()
 	if IsCI() {
 		t.Fatal(reason + ", and CI=true forbids skipping")

@@ -129,7 +129,7 @@ func TestNchanDeliversEveryFrameIntact(t *testing.T) {
 	testenv.RequireLongTests(t)
 	testenv.RequireProgram(t, debianNginxPath)
 	if _, err := findNginx(); err != nil {
-		t.Skip(err)
+		testenv.SkipOrFail(t, err.Error())
 	}
 	cores := runner.ListCores()
 	b := benchmark{Options: Options{Network: Loopback, Runner: runner.Options{
