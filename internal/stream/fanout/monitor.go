@@ -114,6 +114,7 @@ func (e *Engine) readUplinkCounters(now time.Duration) overload.UplinkCounters {
 	for _, w := range e.workspaces {
 		counters.SentBytes += w.uplinkBytes.Load()
 		counters.UnqueuedLossCount += w.unqueuedLossCount.Load()
+		counters.WitnessCount += w.witnessCount.Load()
 		for verdict := range counters.Verdicts {
 			counters.Verdicts[verdict] += w.verdictCounts[verdict].Load()
 		}

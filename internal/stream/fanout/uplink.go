@@ -8,6 +8,7 @@ import (
 	"tuvalo.example/spectator/internal/node/utilization"
 	"tuvalo.example/spectator/internal/stream/overload"
 	"tuvalo.example/spectator/internal/stream/scheduler"
+	"tuvalo.example/spectator/protocol"
 )
 
 const (
@@ -76,6 +77,12 @@ func (s *session) recordUplinkUse(now time.Duration, earlierOffset int64) {
 			s.workspace.verdictCounts[s.judgeConnection(now, &state)].Add(1)
 			if use.connection.HasUnqueuedLoss() {
 				s.workspace.unqueuedLossCount.Add(1)
+			}
+			if use.connection.IsWitness() {
+				s.workspace.witnessCount.Add(1)
+			}
+			if s.lastFrameAge != protocol.MaxFrameAge { // a connection without a frame has tested nothing
+				s.reservation.SetHealth(use.connection.GetHealth())
 			}
 			use.unsentBytes = int64(state.UnsentBytes)
 		}

@@ -201,9 +201,11 @@ func (c *Controller) ShedOverdue(r *Reservation) {
 
 // relieveUplink follows a lasting queue. Beyond the headroom, it revokes the newest viewers until the rest fit.
 // Within it, it revokes only those of a crowd that arrived before the capacity was known, because a later error
-// of the estimate would shed them when that costs them frames.
+// of the estimate would shed them when that costs them frames. A viewer of that surplus whose own connection does not show
+// the limit stays, and no earlier viewer is revoked instead.
 func (c *Controller) relieveUplink() {
-	getUtilization := func() float64 { return c.getUtilizations(c.sumSubscribers())[Uplink] }
+	load := c.sumSubscribers()
+	getUtilization := func() float64 { return c.getUtilizations(load)[Uplink] }
 	mayShed := c.now >= c.nextShedTime && getUtilization() > failoverLimit
 	mustShed := mayShed && getUtilization() > headroom
 	if mustShed || c.isOverloaded() {
@@ -217,7 +219,8 @@ func (c *Controller) relieveUplink() {
 		if !mustShed && c.now >= newest.probationEnd {
 			return
 		}
-		if element = element.Prev(); newest.demand.byteRate > 0 {
+		element, load = element.Prev(), load.add(newest.demand, -1)
+		if newest.demand.byteRate > 0 && c.uplink.explainsHealth(Health(newest.health.Load())) {
 			c.revoke(newest)
 		}
 	}

@@ -40,6 +40,7 @@ type Reservation struct {
 	IsOptional bool
 
 	isRevoked, shouldMove atomic.Bool
+	health                atomic.Uint32
 	// Controller.mutex guards the remaining fields.
 	demand  demand
 	account *account
@@ -50,6 +51,9 @@ type Reservation struct {
 
 // IsRevoked reports whether the controller has taken the capacity back. The holder must then close its connection.
 func (r *Reservation) IsRevoked() bool { return r.isRevoked.Load() }
+
+// SetHealth records what the holder's own connection shows.
+func (r *Reservation) SetHealth(health Health) { r.health.Store(uint32(health)) }
 
 // account is a set of reservations.
 type account struct {

@@ -26,13 +26,13 @@ type policerSuspicion struct {
 	hasRecurred bool
 }
 
-// addWindow takes one loss window. load is that of all subscribers.
-func (s *policerSuspicion) addWindow(start, end UplinkCounters, load demand) {
+// addWindow takes one loss window. load is that of all subscribers. isRefuted attributes the losses to the viewers' own links.
+func (s *policerSuspicion) addWindow(start, end UplinkCounters, load demand, isRefuted bool) {
 	s.windowCount++
 	if load.viewerCount < minAffectedCount || end.getUnqueuedShareSince(start) <= 0.5 {
 		s.windowCount = 0
 	}
-	if s.windowCount < minSuspectWindowCount {
+	if s.windowCount < minSuspectWindowCount || isRefuted {
 		return
 	}
 	if s.byteRate.value == 0 || end.At-s.byteRate.learnedAt > maxRecurrence {

@@ -32,6 +32,14 @@ const (
 	minPolicedLossRatio = 0.05
 	// Losses are no policer's if less than half of its rate passes in minRefutingWindowCount lossy windows in a row.
 	minRefutingWindowCount = 3
+	// A viewer is a witness against a policer once it has lost no packet for minLosslessTime. A policer spares
+	// less than minWitnessShare of the viewers so completely. See journal/bugs/bp123-slow-viewers-shed-fast-viewers.md.
+	minLosslessTime = time.Second
+	minWitnessShare = 0.1
+	// A refutation by witnesses lasts for refutationTime, so that one window with fewer of them changes nothing.
+	refutationTime = 3 * lossWindow
+	// A connection is behind if it was delayed for minDelayedShare of the recent time, which one keyframe does not cause.
+	minDelayedShare = 0.25
 	// An episode of losses ends after maxLossPause without a lossy window.
 	maxLossPause = 2 * time.Second
 	// lossTimeConstant exceeds a retransmission timeout.
@@ -70,6 +78,10 @@ type Connection struct {
 	Latest ConnectionSample
 	// The recent counts decay with lossTimeConstant.
 	recentPacketCount, recentLossCount, recentUnqueuedLossCount float64
+	// delayedShare is the part of the recent time in which the connection was delayed.
+	delayedShare float64
+	// lossFreeAt is minLosslessTime after the latest sample that had a loss.
+	lossFreeAt time.Duration
 }
 
 // AddSample ignores a loss that the viewer's own link explains: one next to a longer round trip, because
@@ -87,10 +99,17 @@ func (c *Connection) AddSample(sample ConnectionSample) Verdict {
 			c.recentUnqueuedLossCount += lossCount
 		}
 	}
+	if lossCount > 0 {
+		c.lossFreeAt = sample.At + minLosslessTime
+	}
 	c.Latest = sample
 
+	isDelayed := sample.PendingTime > sample.MinRoundTrip+maxExcessDelay
+	if c.delayedShare *= decay; isDelayed {
+		c.delayedShare += 1 - decay
+	}
 	isLossy := sample.HasBeenFast && c.recentLossCount > minPolicedLossRatio*c.recentPacketCount
-	switch isDelayed := sample.PendingTime > sample.MinRoundTrip+maxExcessDelay; {
+	switch {
 	case isDelayed && sample.IsStarting:
 		return Starting
 	case isDelayed && isLossy:
@@ -108,14 +127,43 @@ func (c *Connection) HasUnqueuedLoss() bool {
 	return c.Latest.HasBeenFast && c.recentUnqueuedLossCount > minPolicedLossRatio*c.recentPacketCount
 }
 
+// IsWitness reports whether the connection carries a whole stream in time and without any loss.
+func (c *Connection) IsWitness() bool {
+	return c.Latest.HasBeenFast && c.GetHealth() == OnTime && c.Latest.At >= c.lossFreeAt
+}
+
+// Health says which limits of the uplink can explain the state of one viewer's connection.
+type Health uint32
+
+// Values of Health, from the worst to the best.
+const (
+	// BehindWithLoss also applies to a connection without a sample.
+	BehindWithLoss Health = iota
+	// Behind has no recent loss, so a policer is not the cause.
+	Behind
+	// OnTime is harmed by no limit.
+	OnTime
+)
+
+// GetHealth reflects the recent samples.
+func (c *Connection) GetHealth() Health {
+	switch {
+	case c.delayedShare < minDelayedShare:
+		return OnTime
+	case c.Latest.At >= c.lossFreeAt:
+		return Behind
+	}
+	return BehindWithLoss
+}
+
 // UplinkCounters are totals since the node started, at the time At.
 type UplinkCounters struct {
 	At time.Duration
 	// SentBytes have left the sockets.
 	SentBytes int64
 	Verdicts  [VerdictCount]int64
-	// UnqueuedLossCount of the verdicts had Connection.HasUnqueuedLoss.
-	UnqueuedLossCount int64
+	// UnqueuedLossCount of the verdicts had Connection.HasUnqueuedLoss, and WitnessCount had Connection.IsWitness.
+	UnqueuedLossCount, WitnessCount int64
 }
 
 // getMajoritySince returns what most verdicts since earlier show. Starting says nothing about loss.
@@ -130,11 +178,20 @@ func (c UplinkCounters) getMajoritySince(earlier UplinkCounters) (isDelayed, isL
 
 // getUnqueuedShareSince returns the share of the verdicts since earlier that had unqueued losses.
 func (c UplinkCounters) getUnqueuedShareSince(earlier UplinkCounters) float64 {
-	var verdictCount int64
+	return utilization.GetRatio(c.UnqueuedLossCount-earlier.UnqueuedLossCount, c.countVerdictsSince(earlier))
+}
+
+// hasWitnessesSince reports whether the verdicts since earlier refute a policer, whose losses all viewers would share.
+func (c UplinkCounters) hasWitnessesSince(earlier UplinkCounters) bool {
+	return utilization.GetRatio(c.WitnessCount-earlier.WitnessCount, c.countVerdictsSince(earlier)) >= minWitnessShare
+}
+
+// countVerdictsSince omits Starting.
+func (c UplinkCounters) countVerdictsSince(earlier UplinkCounters) (verdictCount int64) {
 	for _, verdict := range []Verdict{Prompt, Delayed, Lossy, Policed} {
 		verdictCount += c.Verdicts[verdict] - earlier.Verdicts[verdict]
 	}
-	return utilization.GetRatio(c.UnqueuedLossCount-earlier.UnqueuedLossCount, verdictCount)
+	return verdictCount
 }
 
 // Probe is a packet that entered the uplink at At, behind SentBytes, and waited there for Delay.
@@ -173,6 +230,9 @@ type uplinkModel struct {
 	policedTime  time.Duration
 	episode      lossEpisode
 	suspicion    policerSuspicion
+	trial        limitTrial
+	// Until refutedUntil, witnesses have shown that the losses are on the viewers' own links.
+	refutedUntil time.Duration
 }
 
 // lossEpisode tests whether losses depend on the load. A policer passes the same rate after viewers have been shed,
@@ -225,7 +285,8 @@ func (m *uplinkModel) update(counters UplinkCounters, load demand) time.Duration
 	}
 	if counters.At-m.lossWindowStart.At >= lossWindow {
 		m.measurePolicer(m.lossWindowStart, counters, load)
-		m.suspicion.addWindow(m.lossWindowStart, counters, load)
+		m.suspicion.addWindow(m.lossWindowStart, counters, load, counters.At < m.refutedUntil)
+		m.probeLimit(counters, load)
 		m.lossWindowStart = counters
 	}
 	return max(m.shaper.duration, m.policedTime)
@@ -238,6 +299,10 @@ func (m *uplinkModel) measurePolicer(start, end UplinkCounters, load demand) {
 	share := end.getUnqueuedShareSince(start)
 	isLossy = isLossy || share >= minUnqueuedShare && share*float64(load.viewerCount) >= minAffectedCount
 	m.policedTime = 0
+	// The first window of a period includes samples from before the losses.
+	if isLossy && len(m.lossPeriod) > 0 && end.hasWitnessesSince(start) {
+		m.refutedUntil = end.At + refutationTime
+	}
 	if isLossy {
 		m.episode.addLossyWindow(start, end)
 		defer m.shortenRefutedLimit(end.At)
@@ -247,14 +312,25 @@ func (m *uplinkModel) measurePolicer(start, end UplinkCounters, load demand) {
 		return
 	}
 	m.lossPeriod = append(m.lossPeriod[max(len(m.lossPeriod)+1-maxLossWindowCount, 0):], start)
+	if end.At < m.refutedUntil {
+		m.backlogBytes = 0
+		return
+	}
+	m.trial.postponeStep(end)
 	dueBytes := float64(load.byteRate) * (end.At - start.At).Seconds()
 	m.backlogBytes = max(m.backlogBytes+dueBytes-float64(end.SentBytes-start.SentBytes), 0)
 	elapsed := end.At - m.lossPeriod[0].At
 	byteRate := float64(end.SentBytes-m.lossPeriod[0].SentBytes) / elapsed.Seconds()
 	if elapsed >= lastingDelay && isDelayed && byteRate > 0 && m.backlogBytes >= byteRate*queueDelay.Seconds() {
+		m.trial.addMeasurement(byteRate, m.hasPolicerLimit(end.At))
 		m.capacity = learnedLimit{value: byteRate, learnedAt: end.At, doublingTime: policerDoublingTime}
 		m.policedTime, m.episode.policedRate = elapsed, max(m.episode.policedRate, byteRate)
 	}
+}
+
+// explainsHealth reports whether the limit for which the uplink is busy can have caused health.
+func (m *uplinkModel) explainsHealth(health Health) bool {
+	return health == BehindWithLoss || health == Behind && m.shaper.duration >= lastingDelay
 }
 
 // shortenRefutedLimit keeps a limit that random loss has caused only while that loss lasts.

@@ -1,0 +1,64 @@
+package overload
+
+import "time"
+
+// journal/bugs/bp124-relay-stays-full.md explains these values.
+const (
+	// After trialDelay without a policer's losses, a full node admits trialStepRatio times its load in each trialStepInterval.
+	trialDelay        = 10 * time.Second
+	trialStepInterval = time.Second
+	trialStepRatio    = 1 + 1.0/16
+	// A load tests a limit only if minTrialSentShare of it is sent, which a still picture is not.
+	minTrialSentShare = 0.75
+	// A limit is refuted once the uplink has carried refutingRateRatio times the measured rate.
+	refutingRateRatio = 2
+	// A second measurement confirms a limit unless it is below minConfirmingRateRatio times the first.
+	minConfirmingRateRatio = 0.75
+)
+
+// limitTrial tests a policer's limit by exceeding it in steps. One measurement proves little, because viewers whose
+// own links slow down together and then recover give the same history as a policer that the shedding has relieved.
+type limitTrial struct {
+	measuredRate float64
+	// stepStart begins the measurement of the next step, which is due at nextStepTime.
+	stepStart    UplinkCounters
+	nextStepTime time.Duration
+	// isConfirmed says that the losses returned after a step. The limit then grows only with its age.
+	hasStepped, isConfirmed bool
+}
+
+// postponeStep follows a lossy window.
+func (t *limitTrial) postponeStep(end UplinkCounters) {
+	t.stepStart, t.nextStepTime = end, end.At+trialDelay
+}
+
+// addMeasurement takes a policer's rate. hasLimit says that the previous measurement is still in force.
+func (t *limitTrial) addMeasurement(byteRate float64, hasLimit bool) {
+	t.isConfirmed = hasLimit && (t.isConfirmed || t.hasStepped) && byteRate >= minConfirmingRateRatio*t.measuredRate
+	t.measuredRate, t.hasStepped = byteRate, false
+}
+
+func (m *uplinkModel) hasPolicerLimit(now time.Duration) bool {
+	return m.capacity.doublingTime == policerDoublingTime && m.capacity.get(now) > 0
+}
+
+// probeLimit raises or removes an unconfirmed limit that load, that of all subscribers, fills without losses.
+func (m *uplinkModel) probeLimit(counters UplinkCounters, load demand) {
+	t := &m.trial
+	if !m.hasPolicerLimit(counters.At) || t.isConfirmed || counters.At < t.nextStepTime {
+		return
+	}
+	sentRate := float64(counters.SentBytes-t.stepStart.SentBytes) / (counters.At - t.stepStart.At).Seconds()
+	t.stepStart, t.nextStepTime = counters, counters.At+trialStepInterval
+	byteRate, limit := float64(load.byteRate), m.capacity.get(counters.At)
+	// One more viewer must fit, however few there are.
+	nextLimit := headroom * byteRate * (trialStepRatio + 1/float64(max(load.sessionCount, 1)))
+	switch {
+	case sentRate < minTrialSentShare*byteRate:
+	case min(sentRate, byteRate) > refutingRateRatio*t.measuredRate:
+		m.capacity = learnedLimit{}
+	case nextLimit > limit:
+		m.capacity.value *= nextLimit / limit
+		t.hasStepped = true
+	}
+}
