@@ -126,7 +126,9 @@ func exceedsRecord(held *record.Summary) bool {
 // holdsDecision reports whether repair has nothing to add to held or to replace in it.
 func holdsDecision(held *record.Summary, computeDigest func(*record.EpochSummary, record.RangeSet) uint64) bool {
 	decision := held.GetDecision()
-	return (held.HasEnd() || !decision.IsFinal()) && !slices.ContainsFunc(decision.Epochs, func(decided cluster.DecidedEpoch) bool {
+	// Only an origin writes an End, so a match that a request has ended has none. Its last epoch has no frame.
+	needsEnd := decision.IsFinal() && held.Record.LastSequence != 0
+	return (held.HasEnd() || !needsEnd) && !slices.ContainsFunc(decision.Epochs, func(decided cluster.DecidedEpoch) bool {
 		epoch := held.GetEpoch(decided.Epoch)
 		return epoch.Descriptor == nil || decided.Nonce != 0 && epoch.Descriptor.Nonce != decided.Nonce ||
 			len(decided.Frames.Subtract(epoch.Frames)) > 0 ||

@@ -19,7 +19,7 @@ import (
 
 const (
 	// inventoryVersion changes with the results of nodeapi.DescribeCopy. The next start then builds the inventory again.
-	inventoryVersion = 1
+	inventoryVersion = 2
 	// defaultInventoryBatchSize is the number of matches whose work an interrupted build loses.
 	defaultInventoryBatchSize = 10_000
 	// A comparison ends its page after the shard that reaches maxComparedCopyCount.
