@@ -129,6 +129,10 @@ func (b *decisionBuilder) addAbsentNodes(nodes []string, subject string) {
 // addLedger adds the open ledger at index. isComplete says that the answers hold every frame that it could have accepted.
 func (b *decisionBuilder) addLedger(index int) (isComplete bool) {
 	ledger := b.match.Ledgers.Open[index]
+	if b.isSpuriousLegacyLedger(index) {
+		b.next.Through = ledger.LedgerID
+		return true
+	}
 	answers, epochs := countAnswers(b.match, ledger, b.replicas), b.listEpochs(index)
 	isComplete = !ledger.IsClosing()
 	for _, epoch := range epochs {
@@ -147,6 +151,15 @@ func (b *decisionBuilder) addLedger(index int) (isComplete bool) {
 	}
 	b.next.Through = ledger.LedgerID
 	return isComplete
+}
+
+// isSpuriousLegacyLedger reports whether the open ledger at index is the legacy one of a match that began with ledgers.
+// A restore adds that to a record from which an earlier release's backup command has dropped the ledgers.
+// A true legacy ledger has the number 1, so its successor has a higher one.
+func (b *decisionBuilder) isSpuriousLegacyLedger(index int) bool {
+	open := b.match.Ledgers.Open
+	isFirst := func(ledger cluster.Ledger) bool { return ledger.Number == cluster.LegacyLedgerID.Number }
+	return open[index].LedgerID == cluster.LegacyLedgerID && slices.ContainsFunc(open[index+1:], isFirst) && !b.union.HasLegacyRecords()
 }
 
 // listEpochs returns the epochs in which the open ledger at index can have saved frames.
