@@ -108,7 +108,7 @@ func (s *Store) Reclaim(ctx context.Context) error {
 	if err := s.countDeletions(ctx); err != nil {
 		return err
 	}
-	return errors.Join(s.rewriteSuspectSegments(ctx), s.removeRepairedSegments(ctx), s.compactDeletedFrames(ctx))
+	return errors.Join(s.rewriteSuspectSegments(ctx), s.retryReads(ctx), s.removeRepairedSegments(ctx), s.compactDeletedFrames(ctx))
 }
 
 // listCompactable reads all segments only after a start or an error, and on a full disk.
@@ -157,7 +157,7 @@ func (s *Store) compactDeletedFrames(ctx context.Context) error {
 
 // compactSegment copies the valid records that are not deleted to the end of the
 // log, and then removes the segment. A crash at any point leaves duplicates at worst.
-// A damaged segment stays, and is read again only if shouldReread.
+// A damaged segment stays, and is read again only if shouldReread. After a read error, retryReads repeats the call.
 func (s *Store) compactSegment(ctx context.Context, id uint32, shouldReread bool) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
@@ -174,7 +174,9 @@ func (s *Store) compactSegment(ctx context.Context, id uint32, shouldReread bool
 		return err // nil if another goroutine has compacted it
 	}
 	blocks, isDamaged, err := s.relocateRecords(ctx, indexedSegment{id, usage})
-	if err != nil {
+	if errors.Is(err, errRetrying) {
+		return nil
+	} else if err != nil {
 		return err
 	} else if isDamaged {
 		return s.quarantineSegment(ctx, id, blocks)
@@ -209,13 +211,14 @@ func (s *Store) newSummaryCache() func(cluster.MatchKey) (*record.Summary, error
 	}
 }
 
-// relocateRecords also returns the blocks in which it found a frame.
+// relocateRecords also returns the blocks in which it found a frame. It returns once the index has the new location of
+// each. A start that cannot read an unindexed record would otherwise claim a frame without a location, which no scrub finds.
 func (s *Store) relocateRecords(
 	ctx context.Context, segment indexedSegment,
 ) (blocks blockSet, isDamaged bool, err error) {
 	blocks = blockSet{}
 	copier, getSummary := Copier{store: s, operation: operationRelocate}, s.newSummaryCache()
-	newest := map[matchBlock]*blockLocations{}
+	newest, hasFrames := map[matchBlock]*blockLocations{}, false
 	relocateRecord := func(found record.Record) error {
 		block := matchBlock{found.Match, location{FrameID: found.FrameID, segment: segment.id}.getBlockID()}
 		blocks[block] = struct{}{}
@@ -223,6 +226,7 @@ func (s *Store) relocateRecords(
 		if err != nil || summary.Deleted && found.Type != record.TypeTombstone {
 			return cmp.Or(err, ctx.Err())
 		}
+		hasFrames = hasFrames || found.Type == record.TypeFrame
 		if found.Type == record.TypeFrame && summary.Contains(&found) {
 			if newest[block] == nil {
 				newest[block], err = s.locateBlock(found.Match, found.FrameID)
@@ -243,5 +247,12 @@ func (s *Store) relocateRecords(
 	if writeError != nil || err != nil && !isDataLoss(err) {
 		return nil, false, err
 	}
-	return blocks, err != nil || result.isDamaged || result.end < segment.Size, copier.Flush(ctx)
+	isDamaged = err != nil || result.isDamaged || result.end < segment.Size
+	if isDamaged && (result.hasReadError || isMediumError(err)) && !s.noteReadError(segment.id, result.failedOffset, true) {
+		return nil, false, cmp.Or(copier.Flush(ctx), errRetrying)
+	}
+	if err = copier.Flush(ctx); err == nil && hasFrames {
+		err = s.awaitCheckpoint(ctx)
+	}
+	return blocks, isDamaged, err
 }

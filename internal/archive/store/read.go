@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -102,7 +103,7 @@ func (s *Store) visitRecentLocations(match cluster.MatchKey, visit func(cluster.
 
 // ReadFrames calls visit with the verified encoding of each frame of ranges, in
 // order, and yields to saving. The bytes are valid during the call. It stops with
-// ErrNotHeld at a frame that is missing, or is corrupt and is therefore forgotten.
+// ErrNotHeld at a frame that is missing, or is corrupt and is therefore forgotten, and with another error while a read is retried.
 func (s *Store) ReadFrames(
 	ctx context.Context, match cluster.MatchKey, epoch uint32, ranges record.RangeSet, visit func(encoded []byte) error,
 ) error {
@@ -144,6 +145,8 @@ type frameReader struct {
 	segment   uint32
 	file      vfs.File
 	buffer    []byte
+	// failedOffset is where the last read of segment has failed with a medium error.
+	failedOffset int64
 }
 
 func (r *frameReader) closeFile() {
@@ -172,6 +175,9 @@ func (r *frameReader) readFrame(id protocol.FrameID) (err error) {
 			continue
 		}
 		cause := fmt.Errorf("segment %d at offset %d: %w", tried.segment, tried.offset, readError)
+		if isMediumError(readError) && !r.store.noteReadError(tried.segment, r.failedOffset, false) {
+			return cause
+		}
 		if err := r.store.forgetFrame(r.match, location{FrameID: id, size: tried.size}, cause); err != nil {
 			return err
 		}
@@ -180,6 +186,7 @@ func (r *frameReader) readFrame(id protocol.FrameID) (err error) {
 }
 
 func (r *frameReader) readLocation(source location) error {
+	r.failedOffset = int64(source.offset)
 	if r.file == nil || r.segment != source.segment {
 		r.closeFile()
 		file, err := r.store.options.FileSystem.Open(r.store.segments.getPath(source.segment))
@@ -189,8 +196,12 @@ func (r *frameReader) readLocation(source location) error {
 		r.file, r.segment = file, source.segment
 	}
 	r.buffer = slices.Grow(r.buffer[:0], int(source.size))[:source.size]
-	if size, err := (&tolerantReader{file: r.file}).ReadAt(r.buffer, int64(source.offset)); size < len(r.buffer) {
+	reader := tolerantReader{file: r.file}
+	if size, err := reader.ReadAt(r.buffer, int64(source.offset)); size < len(r.buffer) {
 		return err
+	} else if reader.hasFailed {
+		r.failedOffset = reader.failedOffset
+		return syscall.EIO
 	}
 	found, err := record.Parse(r.buffer)
 	if err == nil && (found.Type != record.TypeFrame || found.Match != r.match || found.FrameID != source.FrameID) {

@@ -29,6 +29,8 @@ const (
 type tolerantReader struct {
 	file      io.ReaderAt
 	hasFailed bool
+	// failedOffset is in the last unreadable block.
+	failedOffset int64
 }
 
 func (r *tolerantReader) ReadAt(buffer []byte, offset int64) (int, error) {
@@ -41,7 +43,7 @@ func (r *tolerantReader) ReadAt(buffer []byte, offset int64) (int, error) {
 		block := buffer[total:min(len(buffer), total+diskBlockSize-int(position%diskBlockSize))]
 		if size, err := r.file.ReadAt(block, position); isMediumError(err) {
 			clear(block)
-			r.hasFailed = true
+			r.hasFailed, r.failedOffset = true, position
 		} else if err != nil {
 			return total + size, err
 		}
@@ -61,6 +63,7 @@ type scanResult struct {
 	isDamaged bool
 	// hasReadError is true if a block was unreadable, even after end. That can be temporary.
 	hasReadError bool
+	failedOffset int64
 	// syncedDamage holds the runs of invalid bytes that a sync has covered. They are
 	// not the effect of a power loss, and their records may have had votes.
 	syncedDamage, laterDamage []byteRange
@@ -94,7 +97,7 @@ func (d segmentDirectory) scanSegment(
 		return scanResult{}, err
 	}
 	reader := &tolerantReader{file: file}
-	defer func() { result.hasReadError = reader.hasFailed }()
+	defer func() { result.hasReadError, result.failedOffset = reader.hasFailed, reader.failedOffset }()
 	content := io.NewSectionReader(reader, 0, info.Size())
 	newSource := func(offset int64) *bufio.Reader {
 		return bufio.NewReaderSize(io.NewSectionReader(content, offset, content.Size()), scanBufferSize)

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"golang.org/x/time/rate"
 
@@ -71,6 +72,9 @@ func (s *Store) scrubSegment(ctx context.Context, segment indexedSegment, limite
 		}
 		return limiter.WaitN(ctx, found.Size())
 	})
+	if (result.hasReadError || isMediumError(err)) && !s.noteReadError(segment.id, result.failedOffset, false) {
+		return fmt.Errorf("%s: %w", s.segments.getPath(segment.id), errRetrying)
+	}
 	if isDataLoss(err) || err == nil && (result.isDamaged || result.end < segment.Size || hasForgottenFrame) {
 		return s.compactSegment(ctx, segment.id, true)
 	}

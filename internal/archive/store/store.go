@@ -79,7 +79,9 @@ type Options struct {
 	// OnCommit is called with the latency of the oldest record of each commit.
 	OnCommit func(latency time.Duration)
 
-	fileCheckCount, inventoryBatchSize int // tests lower them
+	// Tests lower these.
+	fileCheckCount, inventoryBatchSize int
+	readErrorTimeout                   time.Duration
 }
 
 // Store is safe for concurrent use, except that nothing may be called during or
@@ -136,6 +138,7 @@ type Store struct {
 	suspects         sync.Map // uint32 -> struct{}
 	fileCheckLimiter rate.Sometimes
 	nextCheckedID    uint32 // guarded by fileCheckLimiter
+	readErrors       readErrors
 
 	// isServing is true while a write of the index may wait for space. A start or a stop must not.
 	isServing    atomic.Bool
@@ -159,6 +162,7 @@ func Open(options Options) (*Store, error) {
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
 	options.fileCheckCount = cmp.Or(options.fileCheckCount, defaultFileCheckCount)
 	options.inventoryBatchSize = cmp.Or(options.inventoryBatchSize, defaultInventoryBatchSize)
+	options.readErrorTimeout = cmp.Or(options.readErrorTimeout, defaultReadErrorTimeout)
 	s, err := openOnce(options)
 	if isIndexCorrupt(err) {
 		options.Logger.Error("cannot use the archive index", "error", err)
@@ -175,6 +179,7 @@ func openOnce(options Options) (*Store, error) {
 		throttle:        rate.NewLimiter(congestedBytesPerSecond, throttleBurstBytes),
 		unsyncedLedgers: map[cluster.MatchKey]cluster.LedgerSet{}, resumptions: map[cluster.MatchKey]nodeapi.Resumption{},
 		lateCopies:       map[cluster.MatchKey]bool{},
+		readErrors:       readErrors{bySegment: map[uint32]readError{}},
 		fileCheckLimiter: rate.Sometimes{Interval: fileCheckInterval},
 	}
 	s.committer.store = s

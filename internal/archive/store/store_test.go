@@ -36,6 +36,7 @@ func newOptions(disk *archivetest.Disk) Options {
 	return Options{
 		Node: "self", Directory: archivetest.Directory, FileSystem: disk, IdentifyFile: disk.IdentifyFile, Logger: discardLogger,
 		SegmentBytes: testSegmentBytes, ReserveBytes: testReserveBytes,
+		readErrorTimeout: -1, // the first read error proves a loss
 	}
 }
 
