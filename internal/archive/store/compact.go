@@ -174,11 +174,12 @@ func (s *Store) compactSegment(ctx context.Context, id uint32, shouldReread bool
 		return err // nil if another goroutine has compacted it
 	}
 	blocks, isDamaged, err := s.relocateRecords(ctx, indexedSegment{id, usage})
-	if errors.Is(err, errRetrying) {
+	switch {
+	case errors.Is(err, errRetrying):
 		return nil
-	} else if err != nil {
+	case err != nil:
 		return err
-	} else if isDamaged {
+	case isDamaged:
 		return s.quarantineSegment(ctx, id, blocks)
 	}
 	return s.removeSegment(id, blocks)
