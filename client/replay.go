@@ -19,7 +19,8 @@ const replayBufferSize = 64 << 10
 
 // ReplayOptions selects a part of a match. The zero value selects all saved frames.
 type ReplayOptions struct {
-	// From is a timestamp. The replay starts at the last keyframe at or before it.
+	// From is a timestamp. The replay starts at the last keyframe at or before it, or with Audio
+	// at an earlier one if audio of the range was published before that keyframe.
 	From time.Duration
 	// To is the highest timestamp to return, or 0 for no limit.
 	To time.Duration

@@ -159,6 +159,9 @@ func (e *exchange) serveMovie() error {
 	if codec.FindName(view.plan.getConfig(segments[0].Epoch).Codec) == codec.VP8 {
 		return errVP8Movie
 	}
+	if err := e.checkLayoutKnown(view.plan); err != nil {
+		return err
+	}
 	isWhole := view.index.Complete || requested.to <= view.getFinalTimestamp()
 	if !isWhole && e.redirectMediaElement(view.getFinalTimestamp()) {
 		return nil
@@ -232,6 +235,15 @@ func (e *exchange) mayResumeOtherLayout(p *plan, format movieFormat) bool {
 	hadEndedBeforeUpgrade := p.match.LastSequence != 0 && p.match.EndedAt.Equal(p.union.Manifest.EndedAt)
 	hasOneLayout := !p.union.BeganOnEarlierRelease() || format == formatLeadingIndex && hadEndedBeforeUpgrade
 	return !hasOneLayout && e.request.URL.Query().Has(protocol.UnvalidatedRangeParameter)
+}
+
+// checkLayoutKnown refuses a URL that release 3c65ee8 has signed. It has served a layout that chooseMovieFormat does not give it.
+func (e *exchange) checkLayoutKnown(p *plan) error {
+	if !e.namesArchives && !e.wasSignedAfterEnd && p.union.BeganOnEarlierRelease() {
+		return protocol.Errorf(protocol.CodeUnauthorized,
+			"an earlier release has signed this URL, so a continued download would be corrupt; ask a coordinator for another")
+	}
+	return nil
 }
 
 // chooseMovieFormat keeps the layout of release 3c65ee8 for the matches that may have finished on it.

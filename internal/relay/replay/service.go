@@ -108,6 +108,8 @@ type exchange struct {
 	request                 *http.Request
 	expiresAt, captureLimit time.Time // see auth.URLToken
 	wasSignedAfterEnd       bool
+	// namesArchives is false for the URL tokens of release 3c65ee8, which do not say whether the match had ended either.
+	namesArchives bool
 }
 
 func (s *Service) ServeHTTP(w http.ResponseWriter, request *http.Request) {
@@ -133,6 +135,7 @@ func (s *Service) serveRequest(w http.ResponseWriter, request *http.Request) err
 	e := &exchange{
 		recording: s.getRecording(signed, urlToken.Match, urlToken.IsUndelayed), writer: w, request: request,
 		expiresAt: urlToken.ExpiresAt, captureLimit: urlToken.CaptureLimit, wasSignedAfterEnd: urlToken.Match.IsFinished(),
+		namesArchives: len(urlToken.Match.Archives) > 0,
 	}
 	switch name {
 	case "media.m3u8":

@@ -40,6 +40,38 @@ func (p *plan) findStart(ctx context.Context) error {
 	return nil
 }
 
+// findAudioStart returns the last keyframe, up to firstSequence, that no audio frame of the requested range precedes.
+// An encoder can publish the sound before the picture of its time, and a replay has its frames in that order.
+// It stops at a gap, because no frame between a gap and the next keyframe is replayed.
+func (p *plan) findAudioStart(ctx context.Context) (start uint32, err error) {
+	const pageSize = 128
+	epoch := &p.epochs[p.firstIndex]
+	start, from, needsKeyframe := p.firstSequence, p.requested.from-epoch.shift, false
+	if !epoch.Descriptor.Config.HasAudio() {
+		return start, nil
+	}
+	for run, end := epoch.Frames[epoch.Frames.FindIndex(start)], start; end > run.First; {
+		page := record.Range{First: end - min(pageSize, end-run.First), Last: end - 1}
+		samples, err := p.service.fetchSamples(ctx, p, epoch.Epoch, page)
+		if err != nil {
+			return 0, err
+		}
+		for index, sample := range slices.Backward(samples) {
+			isAudio := sample.Kind == protocol.Audio
+			switch {
+			case isAudio && sample.Timestamp >= from:
+				needsKeyframe = needsKeyframe || sample.Timestamp+epoch.shift <= p.requested.to
+			case needsKeyframe && sample.Kind == protocol.Keyframe:
+				start, needsKeyframe = page.First+uint32(index), false
+			case !needsKeyframe && (isAudio || sample.Kind.IsVideo() && sample.Timestamp+protocol.MaxTrackSkew < from):
+				return start, nil
+			}
+		}
+		end = page.First
+	}
+	return start, nil
+}
+
 // findReplayedKeyframe is findKeyframe without the keyframes that the decision excludes.
 func (p *plan) findReplayedKeyframe(ctx context.Context, epoch *plannedEpoch, timestamp time.Duration) (uint32, error) {
 	for {

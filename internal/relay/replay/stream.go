@@ -24,6 +24,12 @@ func (p *plan) streamEpochs(ctx context.Context, output sink) error {
 	if p.requested.from > p.info.Start.Duration() {
 		expectedEpoch = p.epochs[p.firstIndex].Epoch
 	}
+	if firstSequence > 1 && output.acceptsKind(protocol.Audio) {
+		var err error
+		if firstSequence, err = p.findAudioStart(ctx); err != nil {
+			return err
+		}
+	}
 	for _, epoch := range p.epochs[p.firstIndex:] {
 		if err := p.skipEpochs(expectedEpoch, epoch.Epoch-1, output); err != nil {
 			return err
@@ -85,10 +91,11 @@ func (s *epochStream) streamFrames(ctx context.Context) error {
 		}
 		remaining = s.epoch.Frames.Subtract(record.RangeSet{{First: 0, Last: unreadable.Sequence}})
 	}
-	if s.isVideoComplete || s.isAudioComplete { // the other track ends within the range
-		return errRangeComplete
+	// If one track has passed the range, the other can still have absent frames within it, but no later epoch can.
+	if err := s.writeFinalGap(); err != nil || !s.isVideoComplete && !s.isAudioComplete {
+		return err
 	}
-	return s.writeFinalGap()
+	return errRangeComplete
 }
 
 // writeFinalGap accounts for the frames after the last one that a node holds.
