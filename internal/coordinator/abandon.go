@@ -27,6 +27,8 @@ type abandonSweeper struct {
 	lastFrames map[cluster.MatchKey]protocol.FrameID
 	// unfinished holds those of lastFrames whose archive nodes prove that they have neither ended nor been interrupted.
 	unfinished map[cluster.MatchKey]bool
+	// restored holds those of lastFrames whose disks may be backups from before their end.
+	restored map[cluster.MatchKey]bool
 }
 
 // listOpenMatches returns the matches that end if they have no encoder.
@@ -51,10 +53,12 @@ func (a *abandonSweeper) listSavingMatches(
 	defer cancel()
 	previous, saving := a.lastFrames, map[cluster.MatchKey]bool{}
 	a.lastFrames, a.unfinished = map[cluster.MatchKey]protocol.FrameID{}, map[cluster.MatchKey]bool{}
+	a.restored = map[cluster.MatchKey]bool{}
 	for index, replicas := range a.server.archiveClient.QueryReplicas(ctx, unreported, map[string]bool{}) {
 		key := unreported[index].Key()
 		a.lastFrames[key] = previous[key]
 		a.unfinished[key] = isKnownUnfinished(&unreported[index], replicas)
+		a.restored[key] = hasLostTail(&unreported[index], replicas)
 		for _, replica := range replicas {
 			if last := replica.Summary.GetLastFrame(); last.Compare(a.lastFrames[key]) > 0 {
 				a.lastFrames[key] = last
@@ -74,6 +78,12 @@ func isKnownUnfinished(match *cluster.MatchRecord, replicas []nodeapi.Replica) b
 		return stored != nil && stored.State != protocol.MatchLive && stored.RecordVersion >= match.RecordVersion
 	})
 	return err == nil && !isInterrupted && merged.State == protocol.MatchLive && !union.HasEnd() && union.GetLastFrame().Epoch == match.Epoch
+}
+
+// hasLostTail reports whether the disks that knew how far the epoch of match has run are gone. Its End may have been on them.
+func hasLostTail(match *cluster.MatchRecord, replicas []nodeapi.Replica) bool {
+	decision, _ := nodeapi.ReadDecision(new(nodeapi.MergeRecord(*match, replicas)), replicas) // an absent node can only add doubt
+	return decision.GetEpoch(match.Epoch).HasLostTail
 }
 
 // run uses a ticker, so that a slow archive node does not lengthen the abandon timeout.
@@ -103,7 +113,9 @@ func (a *abandonSweeper) sweepMatches(ctx context.Context) {
 				a.idleTimes[live] = previous[live]
 			} else if a.idleTimes[live] = previous[live] + sweepInterval; a.idleTimes[live] > s.config.AbandonTimeout {
 				match := live.Record
-				if a.unfinished[match.Key()] {
+				if a.restored[match.Key()] {
+					match.BackupKey = cmp.Or(match.BackupKey, match.Key())
+				} else if a.unfinished[match.Key()] {
 					match.BackupKey = "" // the event is no repetition
 				}
 				expired = append(expired, match)

@@ -32,7 +32,7 @@ func (f *fixture) serveReplicasOn(members []*localcluster.Node, getLastSequence 
 			replicas := make([]nodeapi.Replica, len(queries))
 			for index, query := range queries {
 				frames := record.RangeSet{{First: 1, Last: getLastSequence(query.Match.Name())}}
-				replicas[index] = nodeapi.Replica{Node: member.ID}
+				replicas[index] = nodeapi.Replica{Node: member.ID, HasLegacyVotes: true}
 				replicas[index].Summary.Epochs = []record.EpochSummary{{Epoch: 1, Frames: frames}}
 			}
 			return replicas, err
