@@ -24,3 +24,13 @@ A grant alone would need only a witness of each End. But an End could then not b
 
 [Ledgers](../decisions/ledger-procedure.md) keep this limit, because the two histories remain equal. The replay is `unavailable`, and no decision is made, until the third node answers.
 An encoder that resumes bounds the old ledger, which is then decided without that node. `TestUnfinishedMatchNeedsItsThirdNodeAfterARestartOfTheOthers` tests this default.
+
+## One restart is enough
+
+An independent model tester showed the same with one node down and one clean restart. A later epoch may then be granted, and the replay ends with `unavailable` before it.
+
+**Fixed if the node was down before the ledger began.** Such a ledger has two voters, so each has every saved frame. One of them now proves an absence, once a successor is known and
+another node has answered. The model shows that the last ledger cannot use this rule (`one-voter-of-last-ledger`). `TestOneOfTwoVotersProvesAFencedLedger` failed without the fix, and the tester's script now gets all 240 frames.
+
+**Open with three voters.** The restarted node may be on a snapshot, and a frame may have been saved by it and the absent node. A final log end, reported at a clean stop, could rule that out, and was not built.
+Continuing the replay past the unproven tail was rejected: a client that resumes after the error would start behind that tail, and report success.

@@ -42,6 +42,8 @@ type ledgerAnswers struct {
 	informedCount int
 	// absentNodes have not answered, or do not know yet whether their disks have lost records.
 	absentNodes []string
+	// hasVoterOfEachPair is true if the answers include a voter of every saved frame, and would show an unknown successor.
+	hasVoterOfEachPair bool
 }
 
 func countAnswers(match *cluster.MatchRecord, ledger cluster.Ledger, replicas []Replica) (answers ledgerAnswers) {
@@ -62,7 +64,19 @@ func countAnswers(match *cluster.MatchRecord, ledger cluster.Ledger, replicas []
 			answers.originalDiskCount++
 		}
 	}
+	// Each of only two voters has every saved frame. A successor can be active without that voter, so one must be known.
+	isFenced := match.Ledgers.GetLast().Compare(ledger.LedgerID) > 0 && answers.informedCount >= Quorum
+	answers.hasVoterOfEachPair = answers.voterCount >= Quorum || isFenced && answers.voterCount == 1 && countVoters(ledger) == Quorum
 	return answers
+}
+
+func countVoters(ledger cluster.Ledger) (count int) {
+	for _, member := range ledger.Members {
+		if member.Process != "" {
+			count++
+		}
+	}
+	return count
 }
 
 // provesLegacyVotes is HasLegacyVotes, unless the disk may be a backup from an interruption after which match continued.
@@ -89,7 +103,7 @@ func (a ledgerAnswers) provesAbsence(ledger cluster.Ledger) bool {
 	if ledger.IsClosing() {
 		return a.informedCount >= Quorum
 	}
-	return a.voterCount >= Quorum || len(a.absentNodes) == 0 && a.originalDiskCount >= max(Quorum, len(ledger.Members)-1)
+	return a.hasVoterOfEachPair || len(a.absentNodes) == 0 && a.originalDiskCount >= max(Quorum, len(ledger.Members)-1)
 }
 
 func (r *Replica) knowsLedger(id cluster.LedgerID) bool {
@@ -97,21 +111,30 @@ func (r *Replica) knowsLedger(id cluster.LedgerID) bool {
 	return r.IsRemoved || r.Node != "" && (known.GetLast().Compare(id) >= 0 || known.Floor == cluster.FinalFloor)
 }
 
-// listUnsavedCorruptFrames returns the frames of epoch that an answering node could not read, and that a Quorum of the voters
-// of ledger has never held. It omits those of any other loss record, because an origin writes one for frames that were saved.
-func listUnsavedCorruptFrames(ledger cluster.Ledger, replicas []Replica, epoch uint32) (unsaved record.RangeSet) {
-	var corrupt, absentOnce record.RangeSet
-	for index := range replicas {
-		corrupt = corrupt.Union(replicas[index].Summary.GetEpoch(epoch).Unreadable)
-	}
+// listUnsavedFrames returns those of frames of epoch that so many voters of ledger have never held that the others are no Quorum.
+func listUnsavedFrames(ledger cluster.Ledger, replicas []Replica, epoch uint32, frames record.RangeSet) record.RangeSet {
+	var absentOnce, absentTwice record.RangeSet
 	for index := range replicas {
 		if replica := &replicas[index]; ledger.IsVoter(replica.Node, replica.Process) {
 			held := replica.Summary.GetEpoch(epoch)
-			absent := corrupt.Subtract(held.Frames).Subtract(held.Unreadable)
-			unsaved, absentOnce = unsaved.Union(absentOnce.Intersect(absent)), absentOnce.Union(absent)
+			absent := frames.Subtract(held.Frames).Subtract(held.Unreadable)
+			absentTwice, absentOnce = absentTwice.Union(absentOnce.Intersect(absent)), absentOnce.Union(absent)
 		}
 	}
-	return unsaved
+	if countVoters(ledger) == Quorum {
+		return absentOnce
+	}
+	return absentTwice
+}
+
+// listUnsavedCorruptFrames returns the frames of epoch that an answering node could not read, and that ledger
+// has not saved. It omits those of any other loss record, because an origin writes one for frames that were saved.
+func listUnsavedCorruptFrames(ledger cluster.Ledger, replicas []Replica, epoch uint32) record.RangeSet {
+	var corrupt record.RangeSet
+	for index := range replicas {
+		corrupt = corrupt.Union(replicas[index].Summary.GetEpoch(epoch).Unreadable)
+	}
+	return listUnsavedFrames(ledger, replicas, epoch, corrupt)
 }
 
 // ListUnfencedVoters returns those of replicas that vote in the last ledger of match, and have stored it.

@@ -80,5 +80,5 @@ func (c *Config) canProveAbsence(s *state, set ledgerMask, ledger int, version u
 			originalDisks |= nodeBit * (p.diskIn >> ledger & 1)
 		}
 	}
-	return c.hasProof(s.members[ledger], answered, voters, originalDisks)
+	return c.hasProof(s, set, ledger, answered, voters, originalDisks)
 }

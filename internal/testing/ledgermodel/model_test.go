@@ -27,15 +27,22 @@ func TestLedgerProtocol(t *testing.T) {
 		"a listing at the closing": {config: Config{Faults: "wr", ListsAtClosing: true}},
 		"a start without a record": {config: Config{Faults: "wr", ChecksReads: true, StartsWithoutRecord: true}},
 
-		"a clone":                        {config: Config{Faults: "c"}, isLarge: true},
-		"two payloads":                   {config: Config{Faults: "wr", VersionCount: 2}, isLarge: true},
-		"three ledgers":                  {config: Config{Faults: "wr", LedgerLimit: 3, ChecksReads: true}, isLarge: true},
-		"a rollback of etcd":             {config: Config{Faults: "e", LedgerLimit: 3, ChecksReads: true}, isLarge: true},
-		"a replacement":                  {config: Config{Faults: "wr", NodeCount: 4, ChecksReads: true, FencesInMemory: true}, isLarge: true},
-		"a replacement and an End":       {config: Config{Faults: "wr", NodeCount: 4, IsEnd: true}, isLarge: true},
-		"a replacement and two payloads": {config: Config{Faults: "wr", NodeCount: 4, VersionCount: 2}, isLarge: true},
-		"a listing at a fence in memory": {config: Config{Faults: "wr", ListsAtClosing: true, FencesInMemory: true}, isLarge: true},
-		"a replacement that etcd loses":  {config: configureFork(""), isLarge: true},
+		"two voters":                     {config: Config{Faults: "wr", ChecksReads: true, HasNonVoter: true, OmitsUnsaved: true, StartsWithoutRecord: true}},
+		"an omitted frame":               {config: Config{Faults: "wr", ChecksReads: true, OmitsUnsaved: true}},
+		"an omitted frame and a listing": {config: Config{Faults: "wr", ListsAtClosing: true, OmitsUnsaved: true}},
+
+		"two voters and three ledgers":      {config: Config{Faults: "wr", LedgerLimit: 3, ChecksReads: true, HasNonVoter: true, OmitsUnsaved: true}, isLarge: true},
+		"two voters and a rollback of etcd": {config: Config{Faults: "e", LedgerLimit: 3, ChecksReads: true, HasNonVoter: true, OmitsUnsaved: true}, isLarge: true},
+		"two voters and a replacement":      {config: Config{Faults: "wr", NodeCount: 4, ChecksReads: true, HasNonVoter: true, OmitsUnsaved: true}, isLarge: true},
+		"a clone":                           {config: Config{Faults: "c"}, isLarge: true},
+		"two payloads":                      {config: Config{Faults: "wr", VersionCount: 2}, isLarge: true},
+		"three ledgers":                     {config: Config{Faults: "wr", LedgerLimit: 3, ChecksReads: true}, isLarge: true},
+		"a rollback of etcd":                {config: Config{Faults: "e", LedgerLimit: 3, ChecksReads: true}, isLarge: true},
+		"a replacement":                     {config: Config{Faults: "wr", NodeCount: 4, ChecksReads: true, FencesInMemory: true}, isLarge: true},
+		"a replacement and an End":          {config: Config{Faults: "wr", NodeCount: 4, IsEnd: true}, isLarge: true},
+		"a replacement and two payloads":    {config: Config{Faults: "wr", NodeCount: 4, VersionCount: 2}, isLarge: true},
+		"a listing at a fence in memory":    {config: Config{Faults: "wr", ListsAtClosing: true, FencesInMemory: true}, isLarge: true},
+		"a replacement that etcd loses":     {config: configureFork(""), isLarge: true},
 
 		// The limits of the fault model.
 		"two rollbacks":      {config: Config{Faults: "r", FaultLimit: 2}, expected: ViolationDecision},
@@ -53,6 +60,11 @@ func TestLedgerProtocol(t *testing.T) {
 		"no-checksum":           {config: Config{Mutation: "no-checksum", NodeCount: 4, VersionCount: 2}, isLarge: true, expected: ViolationDecision},
 		"floor-of-set":          {config: configureFork("floor-of-set"), isLarge: true, expected: ViolationDecision},
 		"ignore-unknown-ledger": {config: configureFork("ignore-unknown-ledger"), isLarge: true, expected: ViolationDecision},
+		"one-of-three-voters":   {config: Config{Mutation: "one-of-three-voters", OmitsUnsaved: true}, expected: ViolationDecision},
+		"one-voter-of-last-ledger": {
+			config:   Config{Mutation: "one-voter-of-last-ledger", Faults: "r", ChecksReads: true, HasNonVoter: true, StartsWithoutRecord: true},
+			expected: ViolationReplay,
+		},
 		"an End and a start without a record": {
 			config: Config{Faults: "w", IsEnd: true, StartsWithoutRecord: true}, expected: ViolationDecision,
 		},

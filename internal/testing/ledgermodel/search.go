@@ -35,6 +35,10 @@ type Config struct {
 	FencesInMemory bool
 	// StartsWithoutRecord lets a process answer before it has merged the coordinators' record.
 	StartsWithoutRecord bool
+	// HasNonVoter gives the first ledger only two voters.
+	HasNonVoter bool
+	// OmitsUnsaved lets a decision omit a frame that the answers prove unsaved. It needs a VersionCount of 1.
+	OmitsUnsaved bool
 	// Mutation names a rule to remove.
 	Mutation string
 }
@@ -52,6 +56,9 @@ func (c *Config) Search() Result {
 	initial := state{ledgerCount: 1, members: [maxLedgerCount]nodeMask{7}, record: matchRecord{known: 1}}
 	for node := range maxNodeCount {
 		initial.processes[node] = process{known: 1, stored: 1, voterIn: 7 >> node & 1, diskIn: 7 >> node & 1}
+	}
+	if c.HasNonVoter {
+		initial.nonVoters, initial.processes[2].voterIn = 1<<2, 0
 	}
 	states, parents, visited := []state{initial}, []int32{-1}, map[uint64]struct{}{initial.hash(): {}}
 	for index := 0; index < len(states); index++ {

@@ -38,7 +38,7 @@ type process struct {
 type answers struct {
 	nodes                 nodeMask
 	voters, originalDisks [maxLedgerCount]nodeMask
-	holders               [2]nodeMask // by version; only with two versions
+	holders               [2]nodeMask // by version; only with two versions or OmitsUnsaved
 	versions              uint8
 }
 
@@ -54,6 +54,8 @@ type state struct {
 	clonedNode  uint8 // node index plus 1, or 0
 	ledgerCount uint8
 	members     [maxLedgerCount]nodeMask
+	// nonVoters are members of the first ledger without a process. Each of their disks counts as original.
+	nonVoters nodeMask
 	// earlier holds, for each ledger, those that precede it in the order of ledger IDs.
 	earlier [maxLedgerCount]ledgerMask
 	// withFloor holds the ledgers whose own floor excludes the frame.
@@ -112,7 +114,7 @@ func (s *state) hash() uint64 {
 		}
 		return uint64(r.known) | uint64(r.decided)<<3 | uint64(r.decision)<<6
 	}
-	masks := append(make([]nodeMask, 0, 48), s.answers.nodes, s.answers.holders[0], s.answers.holders[1])
+	masks := append(make([]nodeMask, 0, 48), s.nonVoters, s.answers.nodes, s.answers.holders[0], s.answers.holders[1])
 	for ledger := range maxLedgerCount {
 		masks = append(masks, s.members[ledger], s.answers.voters[ledger], s.answers.originalDisks[ledger])
 		for set := 3; set < len(s.informed); set += 2 {
