@@ -200,6 +200,8 @@ type Load struct {
 type MatchLoad struct {
 	Match       string `json:"match"`
 	ViewerCount int    `json:"viewer_count,omitempty"`
+	// FrozenViewerCount of a relay's viewers get no video now, although their links are not known to be slow.
+	FrozenViewerCount int `json:"frozen_viewer_count,omitempty"`
 	// Key is reported by origins.
 	Key MatchKey `json:"key,omitempty"`
 	// Parent is the node from which a relay last received a frame.

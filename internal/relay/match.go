@@ -107,9 +107,10 @@ func (m *match) lookUp(ctx context.Context, startedAt time.Duration) {
 
 func (m *match) GetLoad() cluster.MatchLoad {
 	load := cluster.MatchLoad{Match: m.id, ViewerCount: m.stream.Audience().ViewerCount, Viewing: m.stream.GetViewing()}
+	load.FrozenViewerCount = m.stream.CountFrozenViewers()
 	m.driver.Do(func(time.Duration) {
 		if m.upstream.IsUndelayed { // or the match's viewer count would fall when its casters see the end
-			load.ViewerCount, load.Viewing = 0, nil
+			load.ViewerCount, load.FrozenViewerCount, load.Viewing = 0, 0, nil
 		}
 		status := m.upstream.Status()
 		if load.Parent, load.State = status.Parent, status.State; !status.Ended {

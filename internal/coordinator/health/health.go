@@ -14,6 +14,9 @@ import (
 // maxNamedMatchCount bounds the match IDs in one sentence.
 const maxNamedMatchCount = 3
 
+// minFrozenViewerCount keeps one viewer's link from counting as an outage.
+const minFrozenViewerCount = 2
+
 var levelOrder = []cluster.HealthLevel{cluster.HealthOK, cluster.HealthUnknown, cluster.HealthDegraded, cluster.HealthOutage}
 
 // Input is what a coordinator knows.
@@ -110,7 +113,7 @@ func assessWatching(input Input, nodes *nodeSummary) cluster.Verdict {
 			func(match string) bool { return !nodes.flowing[match] })
 	}
 	result.addMatches("Relays lack the stream", input.LiveMatches, func(match string) bool { return nodes.flowing[match] && nodes.starved[match] && !nodes.served[match] })
-	if quality := input.Quality; quality != nil && quality.NoVideoRatio > 0.5 {
+	if quality := input.Quality; quality != nil && quality.NoVideoRatio > 0.5 && isAudienceFrozen(input.Nodes) {
 		result.add(cluster.HealthOutage, "Viewers get no video for %.0f%% of the time.", 100*quality.NoVideoRatio)
 	}
 	if origins.ready+origins.full+origins.stale == 0 {
@@ -127,6 +130,19 @@ func assessWatching(input Input, nodes *nodeSummary) cluster.Verdict {
 		result.add(cluster.HealthDegraded, "No match can start: etcd is full.")
 	}
 	return result.buildVerdict(relaySummary)
+}
+
+// isAudienceFrozen reports whether most viewers get no video now. A mean of the past outlasts its outage.
+func isAudienceFrozen(nodes []cluster.NodeStatus) bool {
+	var frozenCount, viewerCount int
+	for index := range nodes {
+		if node := &nodes[index]; isReportingRelay(node) {
+			for _, load := range node.Load.Matches {
+				frozenCount, viewerCount = frozenCount+load.FrozenViewerCount, viewerCount+load.ViewerCount
+			}
+		}
+	}
+	return frozenCount >= minFrozenViewerCount && 2*frozenCount > viewerCount
 }
 
 func assessSaving(input Input, nodes *nodeSummary) cluster.Verdict {

@@ -10,22 +10,29 @@ import (
 
 func TestAssessCluster(t *testing.T) {
 	const origin, relay, archive = 0, 1, 3 // the first index of each role
+	freezeViewers := func(in *Input, frozenCount, viewerCount int) {
+		in.Quality = &protocol.Quality{NoVideoRatio: 0.6}
+		in.Nodes[relay].Load.Matches = []cluster.MatchLoad{{Match: "a", ViewerCount: viewerCount, FrozenViewerCount: frozenCount}}
+	}
 	for name, test := range map[string]struct {
 		applyFault func(*Input)
 		expected   string // overall, watching and saving
 	}{
-		"no fault":        {func(*Input) {}, "ok ok ok"},
-		"new coordinator": {func(in *Input) { in.IsComplete = false }, "unknown unknown unknown"},
-		"isolated":        {func(in *Input) { in.IsIsolated = true }, "unknown unknown unknown"},
-		"frozen viewers":  {func(in *Input) { in.Quality = &protocol.Quality{NoVideoRatio: 0.6} }, "outage outage ok"},
-		"slow viewers":    {func(in *Input) { in.Quality = &protocol.Quality{FrozenRatio: 0.6} }, "ok ok ok"},
-		"restart":         {func(in *Input) { in.Nodes[origin].RestartCount = 1 }, "ok ok ok"},
-		"crash loop":      {func(in *Input) { in.Nodes[origin].RestartCount = 3 }, "degraded ok ok"},
-		"past crash loop": {func(in *Input) { in.Nodes[relay].RestartCount, in.Nodes[relay].RestartAgeSeconds = 3, 60 }, "ok ok ok"},
-		"draining relay":  {func(in *Input) { in.Nodes[relay].Draining = true }, "ok ok ok"},
-		"drained relay":   {func(in *Input) { in.Nodes[relay].Live, in.Nodes[relay].Draining = false, true }, "ok ok ok"},
-		"no relay stays":  {func(in *Input) { in.Nodes[relay].Draining, in.Nodes[relay+1].Draining = true, true }, "outage outage ok"},
-		"drained archive": {func(in *Input) { in.Nodes[archive].Live, in.Nodes[archive].Draining = false, true }, "degraded ok degraded"},
+		"no fault":          {func(*Input) {}, "ok ok ok"},
+		"new coordinator":   {func(in *Input) { in.IsComplete = false }, "unknown unknown unknown"},
+		"isolated":          {func(in *Input) { in.IsIsolated = true }, "unknown unknown unknown"},
+		"frozen viewers":    {func(in *Input) { freezeViewers(in, 2, 3) }, "outage outage ok"},
+		"past freeze":       {func(in *Input) { freezeViewers(in, 0, 3) }, "ok ok ok"},
+		"frozen minority":   {func(in *Input) { freezeViewers(in, 2, 4) }, "ok ok ok"},
+		"one frozen viewer": {func(in *Input) { freezeViewers(in, 1, 1) }, "ok ok ok"},
+		"slow viewers":      {func(in *Input) { in.Quality = &protocol.Quality{FrozenRatio: 0.6} }, "ok ok ok"},
+		"restart":           {func(in *Input) { in.Nodes[origin].RestartCount = 1 }, "ok ok ok"},
+		"crash loop":        {func(in *Input) { in.Nodes[origin].RestartCount = 3 }, "degraded ok ok"},
+		"past crash loop":   {func(in *Input) { in.Nodes[relay].RestartCount, in.Nodes[relay].RestartAgeSeconds = 3, 60 }, "ok ok ok"},
+		"draining relay":    {func(in *Input) { in.Nodes[relay].Draining = true }, "ok ok ok"},
+		"drained relay":     {func(in *Input) { in.Nodes[relay].Live, in.Nodes[relay].Draining = false, true }, "ok ok ok"},
+		"no relay stays":    {func(in *Input) { in.Nodes[relay].Draining, in.Nodes[relay+1].Draining = true, true }, "outage outage ok"},
+		"drained archive":   {func(in *Input) { in.Nodes[archive].Live, in.Nodes[archive].Draining = false, true }, "degraded ok degraded"},
 		"crash in a drain": {func(in *Input) {
 			in.Nodes[relay].Live, in.Nodes[relay].Draining, in.Nodes[relay].Silent = false, true, true
 		}, "degraded degraded ok"},

@@ -3,6 +3,7 @@ package fanout
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -61,7 +62,9 @@ func newViewingMetrics(registerer prometheus.Registerer) *viewingMetrics {
 type viewingMeter struct {
 	isRunning bool
 	// isJoining is true until the first frame of a viewer that came without a picture.
-	isJoining  bool
+	isJoining bool
+	// isFrozen is true while the viewer counts in viewingWindow.frozenCount.
+	isFrozen   bool
 	levelIndex uint8
 	// sample holds the sums since sampleTime.
 	sample cluster.Viewing
@@ -154,6 +157,9 @@ func (m *viewingMeter) takeSample(now time.Duration, metrics *viewingMetrics) cl
 
 // viewingWindow sums a stream's recent samples. It is safe for concurrent use.
 type viewingWindow struct {
+	// frozenCount viewers are frozen now, although their links are not known to be slow.
+	frozenCount atomic.Int64
+
 	mutex   sync.Mutex
 	buckets [viewingBucketCount]struct {
 		interval int64
@@ -191,6 +197,9 @@ func (s *Stream) GetViewing() *cluster.Viewing {
 	return nil
 }
 
+// CountFrozenViewers returns the number of viewers who get no video now, although their links are not known to be slow.
+func (s *Stream) CountFrozenViewers() int { return int(s.viewing.frozenCount.Load()) }
+
 // expectsFrames is false while the match is scheduled, interrupted or ended.
 func (s *Stream) expectsFrames() bool {
 	status := s.status.Load()
@@ -214,6 +223,17 @@ func (s *session) updateViewing(now time.Duration) {
 		s.stream.viewing.addSample(now, meter.takeSample(now, metrics))
 		meter.isRunning = false
 	}
+	meter.updateFrozenCount(now, &s.stream.viewing.frozenCount)
+}
+
+func (m *viewingMeter) updateFrozenCount(now time.Duration, count *atomic.Int64) {
+	isFrozen := m.isRunning && !m.isJoining && protocol.DeliveryLevels[m.levelIndex] == protocol.LevelFull && now-m.lastFrameTime > maxFrameGap
+	if isFrozen && !m.isFrozen {
+		count.Add(1)
+	} else if !isFrozen && m.isFrozen {
+		count.Add(-1)
+	}
+	m.isFrozen = isFrozen
 }
 
 func (m *viewingMeter) setLevel(level protocol.DeliveryLevel) {
