@@ -194,9 +194,9 @@ func (p *Publisher) WriteEvent(key, data string, eventTime time.Duration) (err e
 }
 
 // Finish ends the match and closes the publisher. It returns nil once every frame
-// is saved, and an *UnsavedError if the match ended with a gap.
+// is saved, and an *UnsavedError if the match ended with a gap, or with events but no keyframe.
 func (p *Publisher) Finish(ctx context.Context) error {
-	p.driver.Do(func(time.Duration) { p.session.End() })
+	p.driver.Do(p.session.End)
 	select {
 	case <-ctx.Done():
 		return p.abort("the end of the match was not confirmed", ctx.Err())

@@ -192,8 +192,11 @@ func (p *pair) runCommand(command string, arguments []string) {
 	case "write-keyframe": // SIZE, after 1 ms
 		p.Advance(time.Millisecond)
 		p.writeFrame(protocol.Keyframe, testenv.Must(strconv.Atoi(arguments[0]))(p.T))
+	case "write-event": // KEY, after 1 ms
+		p.Advance(time.Millisecond)
+		p.writeEvent(arguments[0], "")
 	case "end":
-		p.callBoth("endMatch", 0, nil, p.publisher.End)
+		p.callBoth("endMatch", 0, nil, func() { p.publisher.End(p.Now) })
 	default:
 		p.T.Fatalf("unknown command %q", command)
 	}

@@ -6,8 +6,9 @@ import { openCanvasEncoder } from './lib/canvas-encoder.js';
 import { readClock } from './lib/clock.js';
 import { Driver, sleep } from './lib/driver.js';
 import { DEFAULT_COORDINATORS } from './lib/hosting.js';
-import { FrameKind, MAX_TRACK_SKEW, MILLISECOND, SECOND, TuvaloError, toTuvaloError } from './lib/protocol.js';
+import { FrameKind, MILLISECOND, SECOND, TuvaloError, toTuvaloError } from './lib/protocol.js';
 import { Publication } from './lib/publication.js';
+import { TrackInterleaver } from './lib/track-interleaver.js';
 
 export { startFrameTimer } from './lib/frame-timer.js';
 
@@ -49,8 +50,12 @@ export class CanvasPublisher extends BaseTarget {
   #encoder;
   /** @type {import('./lib/audio-encoder.js').PacketEncoder | undefined} */
   #audioEncoder;
-  /** The highest of either track. */
-  #newestTimestamp = -Infinity;
+  #interleaver = new TrackInterleaver({
+    getNextTimestamp: (track) => (track === 'audio' ? this.#audioEncoder : this.#encoder)?.nextTimestamp ?? Infinity,
+    writeFrame: (frame) => this.#writeFrame(frame),
+    handleDrop: (track) => track === 'audio' ? this.#audioEncoder?.setDropping(true) : this.#encoder?.close(),
+  });
+  #hasEvent = false;
   /** @type {'new' | 'starting' | 'publishing' | 'finishing' | 'closed'} */
   #state = 'new';
   /** @type {(error?: TuvaloError) => void} */
@@ -79,13 +84,13 @@ export class CanvasPublisher extends BaseTarget {
     const settings = { codec, width, height, bitrateKbps, minBitrateKbps, frameRate, keyframeIntervalMs, temporalLayers };
     try {
       const { encoder, format } = await openCanvasEncoder(settings, {
-        handleFrame: (frame) => this.#writeFrame(frame),
+        handleFrame: (frame) => this.#interleaver.addFrame(frame),
         handleFailure: (error) => this.#stop(error),
       }, this.#lifetime.signal);
       this.#encoder = encoder;
       if (audio !== undefined) {
         this.#audioEncoder = await openAudioEncoder(audio, audioBitrateKbps, {
-          handleFrame: (frame) => this.#writeFrame(frame),
+          handleFrame: (frame) => this.#interleaver.addFrame(frame),
           handleProblem: (reason) => this.#emitEvent('audioerror', { reason }),
         }, this.#lifetime.signal);
       }
@@ -136,6 +141,7 @@ export class CanvasPublisher extends BaseTarget {
     if (this.#state !== 'publishing' || !publication) return false;
     this.#driver.run((now) => publication.writeEvent(now, key, data, now - (this.#encoder?.startedAt ?? now)));
     this.statistics.frameCount = publication.frameCount;
+    this.#hasEvent = true;
     return true;
   }
 
@@ -147,9 +153,11 @@ export class CanvasPublisher extends BaseTarget {
   async finish() {
     if (this.#state === 'new' || this.#state === 'starting') throw new TuvaloError('bad_request', 'finish was called before start resolved');
     if (this.#state === 'publishing') {
+      if (this.#hasEvent && this.#encoder?.startedAt === undefined) this.captureFrame(); // events require a keyframe
       this.#state = 'finishing';
       await Promise.all([this.#encoder?.flush(), this.#audioEncoder?.finish()]);
-      this.#driver.run(() => this.#publication?.endMatch());
+      this.#interleaver.flush();
+      this.#driver.run((now) => this.#publication?.endMatch(now));
     }
     await this.#waitForResult(this.#closed, FINISH_TIMEOUT_MS, 'the end of the match was not confirmed');
   }
@@ -203,13 +211,7 @@ export class CanvasPublisher extends BaseTarget {
   /** @type {EncoderHandler['handleFrame']} */
   #writeFrame(frame) {
     const isAudio = frame.kind === FrameKind.AUDIO;
-    if (isAudio && this.statistics.pictureCount === 0) return; // an epoch starts with a keyframe
-    // An origin refuses a frame that is far behind the other track, as after a blocked page or a slow encoder.
-    if (frame.timestamp < this.#newestTimestamp - MAX_TRACK_SKEW) {
-      if (!isAudio) this.#encoder?.close();
-      return;
-    }
-    this.#newestTimestamp = Math.max(this.#newestTimestamp, frame.timestamp);
+    if (isAudio) this.#audioEncoder?.setDropping(false);
     try {
       this.#driver.run((now) => this.#publication?.writeFrame(now, frame));
       this.statistics.frameCount = this.#publication?.frameCount ?? 0;
@@ -224,6 +226,7 @@ export class CanvasPublisher extends BaseTarget {
     if (type === 'keyframerequest') this.#encoder?.requestKeyframe();
     if (type === 'origin') this.statistics.origin = detail.node;
     if (type === 'saved') this.statistics.savedCount += detail.last - detail.first + 1;
+    this.statistics.frameCount = this.#publication?.frameCount ?? 0; // the publication repeats events by itself
     if (type === 'bitrate') {
       this.statistics.targetKbps = detail.targetKbps;
       this.#encoder?.setBitrate(detail.targetKbps);

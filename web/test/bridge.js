@@ -69,7 +69,7 @@ const methods = {
       recordEffect('refuse', error.code);
     }
   },
-  endMatch: () => machine.endMatch(),
+  endMatch: () => machine.endMatch(now),
 };
 
 for await (const line of createInterface({ input: stdin })) {

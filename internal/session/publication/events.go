@@ -25,8 +25,10 @@ func (b *tokenBucket) takeToken(now, interval time.Duration, burst int) bool {
 // eventState is what a session repeats after keyframes.
 type eventState struct {
 	// latest has the latest event of each key, oldest first. Those from before the first frame have no ID.
-	latest                    []protocol.TimedEvent
-	isRepeatDue               bool
+	latest      []protocol.TimedEvent
+	isRepeatDue bool
+	// finalRepeat is the first of the repeats that end the match, or 0.
+	finalRepeat               uint32
 	eventTokens, repeatTokens tokenBucket
 }
 
@@ -65,11 +67,31 @@ func (s *Session) repeatEvents(now time.Duration, kind protocol.FrameKind) {
 	e := &s.events
 	e.isRepeatDue = len(e.latest) > 0 && (e.isRepeatDue || kind == protocol.Keyframe)
 	if e.isRepeatDue && kind.IsVideo() && e.repeatTokens.takeToken(now, protocol.MinKeyframeSpacing, maxRepeatBurst) {
-		for index := range e.latest {
-			s.appendEvent(now, &e.latest[index])
-		}
-		e.isRepeatDue = false
+		s.appendRepeats(now)
 	}
+}
+
+// repeatSkippedEvents replaces the events that became late during a still picture.
+func (s *Session) repeatSkippedEvents(now time.Duration) {
+	e := &s.events
+	if !s.ending && len(e.latest) > 0 && e.repeatTokens.takeToken(now, protocol.MinKeyframeSpacing, maxRepeatBurst) {
+		s.appendRepeats(now)
+	}
+}
+
+// repeatFinalEvents gives the final state to viewers that have missed events, because no keyframe will follow.
+func (s *Session) repeatFinalEvents(now time.Duration) {
+	if len(s.events.latest) > 0 && s.newest.Sequence > 0 {
+		s.events.finalRepeat = s.newest.Sequence + 1
+		s.appendRepeats(now)
+	}
+}
+
+func (s *Session) appendRepeats(now time.Duration) {
+	for index := range s.events.latest {
+		s.appendEvent(now, &s.events.latest[index])
+	}
+	s.events.isRepeatDue = false
 }
 
 // appendEvent numbers a frame for event, and prepares event for its next repeat.

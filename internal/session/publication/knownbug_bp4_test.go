@@ -20,7 +20,7 @@ func TestKnownBugBP4OriginFaultCostsFramesOnALossyUplink(t *testing.T) {
 		m.runUntil(faultAt)
 		m.origins[m.session.active.endpoint.Node].isPaused = hasFault
 		m.runUntil(faultAt + 5*time.Second)
-		m.session.End()
+		m.session.End(m.Now)
 		m.runUntil(m.Now + 5*time.Second)
 		return len(m.captureTimes) - len(m.presentedAges)
 	}

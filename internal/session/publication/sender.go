@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tuvalo.example/spectator/internal/session/transport"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -17,6 +18,8 @@ const (
 	// liveWindow, plus a round trip, is the duration of the video that may be unacknowledged, and so the
 	// longest queue that costs no frame. The rest waits in the buffer, where it can still be skipped.
 	liveWindow = 700 * time.Millisecond
+	// stillPictureTimeout lets an encoder that resumes from a stall emit its keyframe before the other tracks skip.
+	stillPictureTimeout = 250 * time.Millisecond
 	// backfillDelay is the queueing delay that backfill may add to live frames.
 	backfillDelay = 50 * time.Millisecond
 )
@@ -65,6 +68,10 @@ type sender struct {
 	// isLate is true while live frames wait for a keyframe to skip to.
 	isLate        bool
 	needsKeyframe bool
+	// stillSince is when late frames began to wait without a recent picture, or transport.Never.
+	stillSince time.Duration
+	// needsRepeats is true if the latest sendFrames found late frames that no keyframe's repeats will replace.
+	needsRepeats bool
 
 	// backfill is the next chunk to backfill, without its data.
 	backfill          protocol.Backfill
@@ -75,6 +82,7 @@ type sender struct {
 
 func newSender(now time.Duration, link *originLink, buffer *resendBuffer, receivedThrough uint32) *sender {
 	s := &sender{link: link, buffer: buffer, activatedAt: now, startByteCount: link.receipt.ByteCount, windowStart: math.MinInt64}
+	s.stillSince = transport.Never
 	s.liveThrough = min(link.receipt.DeliveredThrough, buffer.droppedThrough+uint32(len(buffer.frames)))
 	s.receivedThrough = max(receivedThrough, s.liveThrough)
 	s.inheritedThrough = s.receivedThrough
@@ -121,7 +129,8 @@ func (s *sender) acknowledgeOldestFrame(now time.Duration) {
 }
 
 // sendFrames sends what the windows allow, and reports whether the encoder should emit a keyframe.
-func (s *sender) sendFrames(now time.Duration, newestKeyframe keyframeTarget) (requestsKeyframe bool) {
+// finalRepeat is the first of the repeats that end the match, or 0.
+func (s *sender) sendFrames(now time.Duration, newestKeyframe keyframeTarget, finalRepeat uint32) (requestsKeyframe bool) {
 	if !s.link.acceptsBackfill {
 		// Such an origin sends no receipts, and takes only consecutive frames.
 		for _, frame := range s.buffer.listFramesAfter(s.liveThrough) {
@@ -130,7 +139,7 @@ func (s *sender) sendFrames(now time.Duration, newestKeyframe keyframeTarget) (r
 		}
 		return false
 	}
-	s.skipLateFrames(now, newestKeyframe)
+	s.skipLateFrames(now, newestKeyframe, finalRepeat)
 	for _, frame := range s.buffer.listFramesAfter(s.liveThrough) {
 		if s.isLate || len(s.inFlight) > 0 && frame.CaptureTime-s.inFlight[0].windowStart >= liveWindow+s.link.clock.MinRTT() {
 			break
@@ -146,19 +155,53 @@ func (s *sender) sendFrames(now time.Duration, newestKeyframe keyframeTarget) (r
 	return false
 }
 
-func (s *sender) skipLateFrames(now time.Duration, keyframe keyframeTarget) {
+func (s *sender) skipLateFrames(now time.Duration, keyframe keyframeTarget, finalRepeat uint32) {
 	position := max(s.receivedThrough, s.skippedThrough)
 	pending := s.buffer.listFramesAfter(position)
 	s.isLate = position < s.buffer.droppedThrough || len(pending) > 0 && s.getArrivalAge(now, pending[0].CaptureTime) > maxLiveAge
+	s.isLate = s.isLate && (finalRepeat == 0 || position+1 < finalRepeat)
+	stillSince := s.stillSince
+	s.stillSince, s.needsRepeats = transport.Never, false
 	if !s.isLate {
 		return
 	}
 	s.needsKeyframe = true
 	// TCP needs half of the time that the encoder has left to regain its rate.
 	encodeDelay := min(keyframe.writtenAt-keyframe.captureTime, maxLiveAge)
-	if keyframe.sequence > s.liveThrough && s.getArrivalAge(now, keyframe.captureTime) <= (encodeDelay+maxLiveAge)/2 {
-		s.liveThrough, s.skippedThrough, s.isLate, s.needsKeyframe = keyframe.sequence-1, keyframe.sequence-1, false, false
+	switch {
+	case keyframe.sequence > s.liveThrough && s.getArrivalAge(now, keyframe.captureTime) <= (encodeDelay+maxLiveAge)/2:
+		s.skipToFrame(keyframe.sequence)
+		s.needsKeyframe = false
+	case finalRepeat > s.liveThrough:
+		s.skipToFrame(finalRepeat)
+	case len(s.inFlight) == 0:
+		s.skipDuringStillPicture(now, stillSince)
 	}
+}
+
+// skipDuringStillPicture lets audio and events continue, unless a recent picture shows that a keyframe can follow.
+func (s *sender) skipDuringStillPicture(now, stillSince time.Duration) {
+	var target uint32
+	for _, frame := range slices.Backward(s.buffer.listFramesAfter(s.liveThrough)) {
+		age := s.getArrivalAge(now, frame.CaptureTime)
+		if age > maxLiveAge {
+			break
+		}
+		if frame.Kind.IsVideo() {
+			return
+		}
+		if age <= maxLiveAge/2 {
+			target = frame.Sequence
+		}
+	}
+	s.stillSince = min(stillSince, now)
+	if s.needsRepeats = now >= s.stillSince+stillPictureTimeout; s.needsRepeats && target > 0 {
+		s.skipToFrame(target)
+	}
+}
+
+func (s *sender) skipToFrame(sequence uint32) {
+	s.liveThrough, s.skippedThrough, s.isLate = sequence-1, sequence-1, false
 }
 
 // hasWaitingFrames reports whether live frames wait for a receipt.

@@ -168,9 +168,12 @@ func (s *Session) validateFrame(frame *protocol.Frame) error {
 
 // End ends the match after the frames written so far. HandleFinish follows once
 // an origin confirms it.
-func (s *Session) End() {
+func (s *Session) End(now time.Duration) {
+	if !s.ending && !s.finished {
+		s.repeatFinalEvents(now)
+	}
 	s.ending = true
-	s.sendEnd()
+	s.Tick(now)
 }
 
 // sendEnd lets End follow the last live frame. The origin waits for the backfill.
@@ -202,8 +205,11 @@ func (s *Session) Tick(now time.Duration) {
 	if s.active != nil {
 		s.replaceLossyStandbys(now)
 		s.lookUpOriginWithCapacity(now)
-		if s.sender.sendFrames(now, s.newestKeyframe) {
+		if s.sender.sendFrames(now, s.newestKeyframe, s.events.finalRepeat) {
 			s.keyframes.Request(now, s.newest)
+		}
+		if s.sender.needsRepeats {
+			s.repeatSkippedEvents(now)
 		}
 		s.sendEnd()
 		s.reportSaveError()
@@ -289,7 +295,9 @@ func (s *Session) receiveCommand(now time.Duration, message protocol.Message) {
 		}
 	case *protocol.End:
 		s.recordGapBefore(s.newest.Sequence + 1)
-		if s.gapCount == 0 {
+		if count := uint32(len(s.events.latest)); count > 0 && s.newest.Sequence == 0 {
+			s.finish(&UnsavedError{UnsavedCount: count, FrameCount: count, Reason: "events require a keyframe"})
+		} else if s.gapCount == 0 {
 			s.finish(nil)
 		} else {
 			s.finish(&UnsavedError{UnsavedCount: s.gapCount, FrameCount: s.newest.Sequence, Reason: s.saveError})

@@ -162,7 +162,7 @@ func TestGapIsReportedAndNeverCovered(t *testing.T) {
 	for _, bounds := range [][2]uint32{{1, 10}, {21, 30}, {1, 45}, {46, 51}} {
 		f.active.Send(&protocol.Saved{Epoch: 1, First: bounds[0], Last: bounds[1]})
 	}
-	f.session.End()
+	f.session.End(f.Now)
 	f.active.Send(transporttest.ListReceived[*protocol.End](f.active)[0])
 	if expected := []string{"saved 1-10", "gap 11-20", "saved 21-30", "saved 31-45", "gap 46-50"}; !slices.Equal(f.events, expected) {
 		t.Errorf("events %v; expected %v", f.events, expected)

@@ -37,6 +37,9 @@ type uplinkModel struct {
 	origins     map[string]*modelOrigin
 	originNodes []string // the keys of origins, in the order of their start
 
+	// isStill stops the pictures.
+	isStill bool
+
 	ignoresKeyframeRequests, forcesKeyframe bool
 	captureTimes                            []time.Duration // by sequence - 1
 	sentBytes, encodedBytes                 int
@@ -76,7 +79,7 @@ func (m *uplinkModel) runUntil(end time.Duration) {
 			m.session.Tick(m.Now)
 		}
 		count := len(m.captureTimes)
-		if len(m.activatedNodes) > 0 && !m.session.ending && (count == 0 || m.Now >= m.captureTimes[0]+time.Duration(count)*time.Second/modelFrameRate) {
+		if len(m.activatedNodes) > 0 && !m.session.ending && !m.isStill && (count == 0 || m.Now >= m.captureTimes[0]+time.Duration(count)*time.Second/modelFrameRate) {
 			m.encodeFrame()
 		}
 		for _, socket := range m.sockets {

@@ -58,7 +58,7 @@ func (m *uplinkModel) requirePresented(start time.Duration) (maxAge time.Duratio
 
 func (m *uplinkModel) endMatch(timeout time.Duration) error {
 	m.T.Helper()
-	m.session.End()
+	m.session.End(m.Now)
 	if m.runUntil(m.Now + timeout); len(m.finishErrors) != 1 {
 		m.T.Fatalf("the end is unconfirmed after %v, with %d of %d frames saved", timeout, m.session.savedThrough, len(m.captureTimes))
 	}

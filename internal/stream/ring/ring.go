@@ -82,6 +82,8 @@ type Ring struct {
 	budget    *Budget
 	byteCount int
 	t0Offset  int64
+	// appendTime is that of the newest frame of any track.
+	appendTime time.Duration
 	// baseSize follows the least payload size of the recent base frames.
 	baseSize float64
 	// config belongs to the newest frame's epoch, and nextConfig to the highest
@@ -134,7 +136,7 @@ func (r *Ring) Append(now time.Duration, source *protocol.Frame) bool {
 	} else if source.Sequence != next.Newest.Sequence+1 {
 		next.HoleCount++
 	}
-	next.Newest, frame.HoleCount = source.FrameID, next.HoleCount
+	next.Newest, frame.HoleCount, r.appendTime = source.FrameID, next.HoleCount, now
 	track := &next.Track
 	switch frame.Kind {
 	case protocol.Audio:
@@ -196,7 +198,11 @@ func (r *Ring) evictFrames(now time.Duration, next *Snapshot, track *Track, exem
 	for len(track.Frames) > 0 {
 		oldest := track.Frames[0]
 		// AppendTime bounds the life of a frame with a capture time in the future.
-		expired := r.closed.Load() || now-min(oldest.CaptureTime, oldest.AppendTime) > Retention
+		age := now - min(oldest.CaptureTime, oldest.AppendTime)
+		if track == &next.Events { // a paused viewer needs the last ones whenever it resumes, so only frames age them
+			age = r.appendTime - oldest.AppendTime
+		}
+		expired := r.closed.Load() || age > Retention
 		isOldest := len(next.Frames) == 0 || oldest.Compare(next.Frames[0].FrameID) <= 0
 		full := len(track.Frames)-exemptCount >= maxFrameCount ||
 			isOldest && (r.byteCount > maxBytes || r.budget.requiresEviction(r.byteCount))

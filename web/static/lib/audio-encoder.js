@@ -55,6 +55,7 @@ export class PacketEncoder {
   #timestamp = -Infinity;
   #problem = '';
   #isStopped = false;
+  #isDropping = false;
 
   /** @param {AudioCapture} capture @param {number} bitrateKbps @param {AudioEncoderHandler} handler */
   constructor(capture, bitrateKbps, handler) {
@@ -75,14 +76,31 @@ export class PacketEncoder {
     capture.handleBlock = (channels, capturedAt) => this.#addBlock(channels, capturedAt);
   }
 
+  /** The timestamp of the next packet, or Infinity if none will follow. */
+  get nextTimestamp() {
+    if (this.#encoder.isRunning) return this.#timestamp;
+    return this.#isStopped ? Infinity : this.#aligner.endIndex * SECOND / this.config.sampleRate - PRIMING_DURATION;
+  }
+
+  /** @param {boolean} isDropping says whether the owner had to drop the latest packet. */
+  setDropping(isDropping) {
+    if (isDropping === this.#isDropping) return;
+    this.#isDropping = isDropping;
+    this.#reportProblem(this.#describeProblem());
+  }
+
+  #describeProblem() {
+    if (this.#isDropping) return 'the sound is too far behind the pictures';
+    return this.#context.state === 'running' ? '' : `the AudioContext is ${this.#context.state}`;
+  }
+
   /** Call it with each captured picture. @param {number} now @param {number} startedAt is the local time of timestamp 0. */
   advanceTime(now, startedAt) {
     this.#startedAt = startedAt;
     if (this.#isStopped) return;
-    const { state } = this.#context;
-    this.#reportProblem(state === 'running' ? '' : `the AudioContext is ${state}`);
+    this.#reportProblem(this.#describeProblem());
     // Players of HLS and MP4 wait for every track.
-    if (state === 'running') return;
+    if (this.#context.state === 'running') return;
     const endIndex = Math.round(this.#getIndex(now - SILENCE_DELAY));
     if (endIndex <= this.#aligner.endIndex) return;
     this.#fillGap(this.#aligner.endIndex, endIndex);

@@ -115,6 +115,8 @@ export class CanvasEncoder {
   /** Receives the encoder's results in place of the handler during `probeFormat`.
    * @type {{keyframe?: EncodedVideoChunk, decoderConfig?: VideoDecoderConfig, error?: TuvaloError} | undefined} */
   #probe;
+  /** Those of the pictures inside the encoder. @type {number[]} */
+  #pendingTimestamps = [];
   #nextFrameAt = 0;
   #nextKeyframeTimestamp = 0;
   #isKeyframeRequested = false;
@@ -154,6 +156,11 @@ export class CanvasEncoder {
     });
     this.#frameInterval = SECOND / settings.frameRate;
     this.#keyframeInterval = settings.keyframeIntervalMs * MILLISECOND;
+  }
+
+  /** The timestamp of the oldest picture inside the encoder, or Infinity. */
+  get nextTimestamp() {
+    return this.#encoder.isRunning ? this.#pendingTimestamps[0] ?? Infinity : Infinity;
   }
 
   /** An encoder reports its codec string and color space only with a frame, so this encodes one and discards it. */
@@ -200,12 +207,16 @@ export class CanvasEncoder {
     this.#encoder.checkProgress();
     // The tolerance keeps a 60 Hz caller's jitter from turning every second call into every third.
     if (now < this.#nextFrameAt - this.#frameInterval / 4) return false;
-    if (!this.#encoder.isRunning) this.#encoder.configure(this.#config);
+    if (!this.#encoder.isRunning) {
+      this.#pendingTimestamps = [];
+      this.#encoder.configure(this.#config);
+    }
     if (!this.#encoder.isRunning || this.#encoder.queueSize >= MAX_QUEUE_SIZE) return false;
     this.#nextFrameAt = Math.max(this.#nextFrameAt, now - this.#frameInterval / 2) + this.#frameInterval;
     const timestamp = now - (this.startedAt ??= now);
     const options = this.#applyCommands(timestamp);
     this.#context.drawImage(canvas, 0, 0, this.#config.width, this.#config.height);
+    this.#pendingTimestamps.push(timestamp);
     if (!this.#encodePicture(timestamp, options)) return false;
     this.#nextKeyframeTimestamp = timestamp - timestamp % this.#keyframeInterval + this.#keyframeInterval;
     return true;
@@ -275,6 +286,7 @@ export class CanvasEncoder {
 
   /** @param {EncodedVideoChunk} chunk @param {EncodedVideoChunkMetadata & {svc?: {temporalLayerId?: number}}} [metadata] */
   #handleOutput(chunk, metadata) {
+    this.#pendingTimestamps = this.#pendingTimestamps.filter((timestamp) => timestamp > chunk.timestamp);
     if (this.#needsColorCheck) void this.#checkReplacementColors();
     if (chunk.type !== 'key' && chunk.timestamp === this.#extraKeyframeTimestamp) this.#extraKeyframeTimestamp = -Infinity;
     this.#resolution.recordFrame(chunk.timestamp, chunk.byteLength);

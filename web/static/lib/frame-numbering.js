@@ -32,6 +32,8 @@ export class FrameNumbering {
   /** The last frame numbered. */
   newest;
   newestKeyframe = { sequence: 0, captureTime: 0, writtenAt: 0 };
+  /** The first of the repeats that end the match, or 0. */
+  finalRepeat = 0;
 
   #grant;
   #config;
@@ -43,6 +45,11 @@ export class FrameNumbering {
     this.#grant = grant;
     this.#config = config;
     this.newest = { epoch: grant.epoch, sequence: 0 };
+  }
+
+  /** The events that wait for the first keyframe. */
+  get waitingEventCount() {
+    return this.newest.sequence > 0 ? 0 : this.#events.listEvents().length;
   }
 
   /**
@@ -66,6 +73,18 @@ export class FrameNumbering {
   numberEvent(now, key, data, time) {
     const event = this.#events.addEvent(now, key, data, time + this.#grant.timestamp_base_us);
     return this.newest.sequence > 0 ? [this.#createEventFrame(now, event)] : [];
+  }
+
+  /** Returns the frames that replace the events that became late during a still picture. @param {number} now */
+  repeatSkippedEvents(now) {
+    return this.#events.takeLimitedRepeats(now).map((event) => this.#createEventFrame(now, event));
+  }
+
+  /** Returns the frames that give the final state to viewers that have missed events, because no keyframe will follow. @param {number} now */
+  repeatFinalEvents(now) {
+    const frames = this.newest.sequence > 0 ? this.#events.listEvents().map((event) => this.#createEventFrame(now, event)) : [];
+    this.finalRepeat = frames[0]?.sequence ?? 0;
+    return frames;
   }
 
   /** @param {number} now @param {import('./timed-event.js').WrittenEvent} event @returns {Frame} */

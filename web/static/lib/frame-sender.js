@@ -1,4 +1,4 @@
-import { FrameKind, MAX_FRAME_AGE, MILLISECOND, getChunkDataSize, splitFrame } from './protocol.js';
+import { FrameKind, MAX_FRAME_AGE, MILLISECOND, getChunkDataSize, isVideo, splitFrame } from './protocol.js';
 
 /**
  * @import {OriginLink} from './origin-link.js'
@@ -12,6 +12,8 @@ import { FrameKind, MAX_FRAME_AGE, MILLISECOND, getChunkDataSize, splitFrame } f
 const MAX_LIVE_AGE = MAX_FRAME_AGE - 200 * MILLISECOND;
 /** With a round trip, the duration of the video that may be unacknowledged. */
 const LIVE_WINDOW = 700 * MILLISECOND;
+/** Lets an encoder that resumes from a stall emit its keyframe before the other tracks skip. */
+const STILL_PICTURE_TIMEOUT = 250 * MILLISECOND;
 /** The queueing delay that backfill may add to live frames. */
 const BACKFILL_DELAY = 50 * MILLISECOND;
 
@@ -19,6 +21,8 @@ const BACKFILL_DELAY = 50 * MILLISECOND;
 export class FrameSender {
   /** The recent frames that arrived in time for viewers. @type {{sequence: number, receivedAt: number}[]} */
   timelyFrames = [];
+  /** The latest `sendFrames` found late frames that no keyframe's repeats will replace. */
+  needsRepeats = false;
 
   #link;
   #buffer;
@@ -31,6 +35,8 @@ export class FrameSender {
   #windowStart = -Infinity;
   #isLate = false;
   #needsKeyframe = false;
+  /** When late frames began to wait without a recent picture. */
+  #stillSince = Infinity;
   /** The next chunk to backfill. */
   #backfill = { sequence: 0, offset: 0, captureTime: 0 };
   #backfillEndOffset = 0;
@@ -78,8 +84,9 @@ export class FrameSender {
   /**
    * Sends what the windows allow, and returns whether the encoder should emit a keyframe.
    * @param {number} now @param {KeyframeTarget} newestKeyframe
+   * @param {number} finalRepeat is the first of the repeats that end the match, or 0.
    */
-  sendFrames(now, newestKeyframe) {
+  sendFrames(now, newestKeyframe, finalRepeat = 0) {
     if (!this.#link.acceptsBackfill) {
       // Such an origin sends no receipts, and takes only consecutive frames.
       for (const frame of this.#buffer.listFramesAfter(this.#liveThrough)) {
@@ -88,7 +95,7 @@ export class FrameSender {
       }
       return false;
     }
-    this.#skipLateFrames(now, newestKeyframe);
+    this.#skipLateFrames(now, newestKeyframe, finalRepeat);
     for (const frame of this.#buffer.listFramesAfter(this.#liveThrough)) {
       if (this.#isLate || frame.capture_time - this.#inFlight[0]?.windowStart >= LIVE_WINDOW + this.#link.clock.minRTT) break;
       this.#sendLiveFrame(now, frame);
@@ -118,18 +125,47 @@ export class FrameSender {
     if (this.#getArrivalAge(now, captureTime) <= MAX_LIVE_AGE) this.timelyFrames.push({ sequence, receivedAt: now });
   }
 
-  /** @param {number} now @param {KeyframeTarget} keyframe */
-  #skipLateFrames(now, keyframe) {
+  /** @param {number} now @param {KeyframeTarget} keyframe @param {number} finalRepeat */
+  #skipLateFrames(now, keyframe, finalRepeat) {
     const position = Math.max(this.receivedThrough, this.#skippedThrough);
     const pending = this.#buffer.getFrameAfter(position);
     this.#isLate = position < this.#buffer.droppedThrough || this.#getArrivalAge(now, pending?.capture_time ?? now) > MAX_LIVE_AGE;
+    this.#isLate &&= finalRepeat === 0 || position + 1 < finalRepeat;
+    const stillSince = this.#stillSince;
+    [this.#stillSince, this.needsRepeats] = [Infinity, false];
     if (!this.#isLate) return;
     this.#needsKeyframe = true;
     // TCP needs half of the time that the encoder has left to regain its rate.
     const encodeDelay = Math.min(keyframe.writtenAt - keyframe.captureTime, MAX_LIVE_AGE);
-    if (keyframe.sequence <= this.#liveThrough || this.#getArrivalAge(now, keyframe.captureTime) > (encodeDelay + MAX_LIVE_AGE) / 2) return;
-    this.#liveThrough = this.#skippedThrough = keyframe.sequence - 1;
-    this.#isLate = this.#needsKeyframe = false;
+    if (keyframe.sequence > this.#liveThrough && this.#getArrivalAge(now, keyframe.captureTime) <= (encodeDelay + MAX_LIVE_AGE) / 2) {
+      this.#skipToFrame(keyframe.sequence);
+      this.#needsKeyframe = false;
+    } else if (finalRepeat > this.#liveThrough) {
+      this.#skipToFrame(finalRepeat);
+    } else if (this.#inFlight.length === 0) {
+      this.#skipDuringStillPicture(now, stillSince);
+    }
+  }
+
+  /** Lets audio and events continue, unless a recent picture shows that a keyframe can follow. @param {number} now @param {number} stillSince */
+  #skipDuringStillPicture(now, stillSince) {
+    const { frames } = this.#buffer;
+    let target = 0;
+    for (let index = frames.length - 1; frames[index]?.sequence > this.#liveThrough; index--) {
+      const age = this.#getArrivalAge(now, frames[index].capture_time);
+      if (age > MAX_LIVE_AGE) break;
+      if (isVideo(frames[index].kind)) return;
+      if (age <= MAX_LIVE_AGE / 2) target = frames[index].sequence;
+    }
+    this.#stillSince = Math.min(stillSince, now);
+    this.needsRepeats = now >= this.#stillSince + STILL_PICTURE_TIMEOUT;
+    if (this.needsRepeats && target > 0) this.#skipToFrame(target);
+  }
+
+  /** @param {number} sequence */
+  #skipToFrame(sequence) {
+    this.#liveThrough = this.#skippedThrough = sequence - 1;
+    this.#isLate = false;
   }
 
   /** @param {number} now @param {Frame} frame */

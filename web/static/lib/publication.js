@@ -9,7 +9,7 @@ import { CONNECTION_TIMEOUT, OriginLink, PUBLISHER_HEARTBEAT_INTERVAL, updateOri
 import { PathTest } from './path-test.js';
 import { MAX_FRAME_AGE, MILLISECOND, SECOND, SourceState, TuvaloError, parseMessage, toTuvaloError } from './protocol.js';
 import { ResendBuffer } from './resend-buffer.js';
-import { SaveStatus } from './save-status.js';
+import { SaveStatus, createUnsavedError } from './save-status.js';
 import { StallDetector } from './stall.js';
 
 /**
@@ -99,11 +99,13 @@ export class Publication {
    */
   writeFrame(now, input) {
     this.#appendFrames(now, () => this.#numbering.numberFrame(now, input));
+    this.tick(now);
   }
 
   /** Does the same for a timed event. @param {number} now @param {string} key @param {string} data @param {number} time */
   writeEvent(now, key, data, time) {
     this.#appendFrames(now, () => this.#numbering.numberEvent(now, key, data, time));
+    this.tick(now);
   }
 
   /** @param {number} now @param {() => Frame[]} createFrames */
@@ -113,15 +115,15 @@ export class Publication {
     for (const frame of createFrames()) {
       this.#keyframes.observeFrame(now, frame);
       this.#buffer.append(frame);
+      this.#buffer.trim(now, Math.min(this.#savedThrough, this.#active?.acceptsBackfill ? this.#takenThrough : Infinity));
     }
-    this.#buffer.trim(now, Math.min(this.#savedThrough, this.#active?.acceptsBackfill ? this.#takenThrough : Infinity));
-    this.tick(now);
   }
 
-  /** Ends the match after the frames written so far. `handleFinish` follows once an origin confirms it. */
-  endMatch() {
+  /** Ends the match after the frames written so far. `handleFinish` follows once an origin confirms it. @param {number} now */
+  endMatch(now) {
+    if (!this.#ending && !this.#finished) this.#appendFrames(now, () => this.#numbering.repeatFinalEvents(now));
     this.#ending = true;
-    this.#sendEnd();
+    this.tick(now);
   }
 
   /** @param {number} now @param {{origins: Endpoint[], grant_id?: string}} list */
@@ -175,8 +177,7 @@ export class Publication {
     if (next) this.#activateOrigin(now, next);
     if (this.#active) replaceLossyStandbys(now, this.#links, this.#active);
     if (this.#active && needsOriginWithCapacity(this.#links, this.#active)) this.#requestOrigins(now);
-    if (this.#active && this.#sender?.sendFrames(now, this.#numbering.newestKeyframe)) this.#keyframes.addRequest(now, this.#numbering.newest);
-    this.#sendEnd();
+    if (this.#active && this.#sender) this.#sendFrames(now, this.#active, this.#sender);
     if (this.#active && this.#saveStatus.updateReason(this.#active.status.save_error ?? '', this.#savedThrough, this.frameCount)) {
       this.saveError = this.#saveStatus.reason;
       this.#handler.handleEvent('saveerror', { reason: this.saveError });
@@ -263,8 +264,8 @@ export class Publication {
       this.#handler.handleEvent('bitrate', { targetKbps: this.targetKbps });
     } else if (message.type === 'End') {
       this.#recordGapBefore(this.frameCount + 1);
-      const summary = `${this.#gapCount} of ${this.frameCount} frames were not saved${this.saveError && `: ${this.saveError}`}`;
-      this.#finish(this.#gapCount === 0 ? undefined : new TuvaloError('unsaved', summary));
+      const count = this.#numbering.waitingEventCount;
+      this.#finish(count > 0 ? createUnsavedError(count, count, 'events require a keyframe') : createUnsavedError(this.#gapCount, this.frameCount, this.saveError));
     }
   }
 
@@ -376,11 +377,14 @@ export class Publication {
     this.#handler.handleEvent('origin', { node: link.endpoint.node });
   }
 
-  /** Lets End follow the last live frame. The origin waits for the backfill. */
-  #sendEnd() {
-    if (!this.#ending || this.#hasSentEnd || !this.#active || this.#sender?.hasWaitingFrames) return;
+  /** End follows the last live frame, and the origin waits for the backfill. @param {number} now @param {OriginLink} link @param {FrameSender} sender */
+  #sendFrames(now, link, sender) {
+    const numbering = this.#numbering;
+    if (sender.sendFrames(now, numbering.newestKeyframe, numbering.finalRepeat)) this.#keyframes.addRequest(now, numbering.newest);
+    if (sender.needsRepeats && !this.#ending) this.#appendFrames(now, () => numbering.repeatSkippedEvents(now));
+    if (!this.#ending || this.#hasSentEnd || sender.hasWaitingFrames) return;
     this.#hasSentEnd = true;
-    this.#active.send({ type: 'End', last: this.#numbering.newest });
+    link.send({ type: 'End', last: this.#numbering.newest });
   }
 
   /** @param {TuvaloError} [error] */

@@ -1,3 +1,10 @@
+import { TuvaloError } from './protocol.js';
+
+/** Returns undefined if `unsavedCount` is 0. @param {number} unsavedCount @param {number} frameCount @param {string} reason */
+export function createUnsavedError(unsavedCount, frameCount, reason) {
+  return unsavedCount > 0 ? new TuvaloError('unsaved', `${unsavedCount} of ${frameCount} frames were not saved${reason && `: ${reason}`}`) : undefined;
+}
+
 /** Decides when a publisher reports a save error and its end, like reportSaveError in internal/session/publication. */
 export class SaveStatus {
   /** Why nothing is being saved, or "". */

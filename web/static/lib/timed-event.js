@@ -84,8 +84,17 @@ export class LatestEvents {
   /** Returns the events to repeat after a frame of `kind`. @param {number} now @param {number} kind */
   takeRepeats(now, kind) {
     this.#isRepeatDue = this.#events.length > 0 && (this.#isRepeatDue || kind === FrameKind.KEYFRAME);
-    if (!this.#isRepeatDue || !isVideo(kind) || !this.#takeRepeatToken(now)) return [];
+    return this.#isRepeatDue && isVideo(kind) ? this.takeLimitedRepeats(now) : [];
+  }
+
+  /** Returns the events, unless the rate of repeats forbids it. @param {number} now */
+  takeLimitedRepeats(now) {
+    if (this.#events.length === 0 || !this.#takeRepeatToken(now)) return [];
     this.#isRepeatDue = false;
+    return this.#events;
+  }
+
+  listEvents() {
     return this.#events;
   }
 }

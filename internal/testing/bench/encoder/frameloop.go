@@ -130,6 +130,9 @@ func (l *frameLoop) captureFrame(s *frameSchedule) {
 		MatchIndex: e.match.Index, Frame: checker.DescribeFrame(&frame.FrameHeader, frame.Payload, now), IsExtraKeyframe: frame.ExtraKeyframe,
 	})
 	l.logRepeat(e, &frame)
+	if s.dueAt >= e.match.End && e.events.latest.Key != "" {
+		l.logEventFrame(e) // Finish repeats it
+	}
 	l.batch = append(l.batch, capturedFrame{
 		client.EncodedFrame{Kind: frame.Kind, Timestamp: frame.Elapsed, CapturedAt: l.clock.ToTime(now), Payload: frame.Payload},
 		s, frame.Sequence, sendEvent,

@@ -1,0 +1,13 @@
+# WA277: A live player ended with an old score
+
+**Found by** an independent model tester. The player was hidden or paused at the end, or the game's uplink was down.
+
+**Cause.** Missed events were recovered only from the repeats after a keyframe, and none follows the end. A relay's ring also expired events after 2.1 s.
+
+**Fix.** Both publishers repeat the latest events before End, and send those repeats live however late they are. A ring ages its events only by later frames, so the last ones stay for a viewer that resumes.
+
+**Tests.** `TestFinalEventsAreLiveAlthoughTheMatchEndsInAnOutage` on seeded uplinks, `TestEventsExpireOnlyAsFramesFollow` and `publisher_still_picture.txt`. In Chromium, all three triggers ended with the final score.
+
+**Rejected.** Reading the last segment needs the `replay` scope. Keeping the last 16 event frames for good would give joiners replaced values.
+
+**Cost.** One more frame for each key in a match. A viewer that has no connection left when the match ends is refused with `match_ended`, and gets no event.
