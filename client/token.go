@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -112,6 +114,21 @@ func (r refresher) run(ctx context.Context, token string, refresh func(triggered
 			token = fresh
 		}
 	}
+}
+
+// tokenAccess holds the claims that a relay reads only when a connection opens.
+type tokenAccess struct{ subject, scopes string }
+
+// parseAccess returns the zero value unless token is a JWT.
+func parseAccess(token string) tokenAccess {
+	var claims struct {
+		jwt.RegisteredClaims
+		Scope string `json:"scope"`
+	}
+	if _, _, err := jwt.NewParser().ParseUnverified(token, &claims); err != nil {
+		return tokenAccess{}
+	}
+	return tokenAccess{subject: claims.Subject, scopes: strings.Join(slices.Sorted(strings.FieldsSeq(claims.Scope)), " ")}
 }
 
 func getRefreshInterval(token string) time.Duration {

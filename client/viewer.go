@@ -274,8 +274,14 @@ func (h *viewerHandler) renewToken(c *Client, match string) {
 }
 
 func (h *viewerHandler) setToken(token string) {
-	h.token.Store(&token)
-	h.driver.Do(func(time.Duration) { h.session.SetToken(token) })
+	previous := h.token.Swap(&token)
+	hasNewAccess := previous != nil && parseAccess(*previous) != parseAccess(token)
+	h.driver.Do(func(now time.Duration) {
+		h.session.SetToken(token)
+		if hasNewAccess {
+			h.session.Resubscribe(now)
+		}
+	})
 }
 
 func (h *viewerHandler) setWaitState(state protocol.MatchState) {

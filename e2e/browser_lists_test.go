@@ -111,8 +111,12 @@ func checkSearchAndBack(s *browserSite) {
 		input.dispatchEvent(new Event('change'))`)
 	s.waitForText("summary", "No match finished in this time range")
 	s.waitUntil("location.search.includes('ended_before=2020')")
-	// The list now lacks both recordings, so only the search of IDs can find one.
 	s.enterText("search", "semi")
+	s.waitForText("summary", "No match was found")
+	// The list now lacks both recordings, so only the search of IDs can find one.
+	s.runScript(`const fetchAny = fetch;
+		window.fetch = async (url, options) => url.includes('state=ended') ? Response.json({ matches: [] }) : fetchAny(url, options);
+		Object.assign(document.getElementById('ended-before'), { value: '' }).dispatchEvent(new Event('change'))`)
 	s.waitUntil(cardTitles + " === 'semifinal'")
 
 	s.openPage("/")

@@ -1,11 +1,11 @@
 // Defines <tuvalo-player>. docs/browser.md lists its attributes and events.
 
-import { resolveToken } from './lib/api.js';
 import { readClock } from './lib/clock.js';
-import { isTokenError } from './lib/messages.js';
-import { PlayerAttributes } from './lib/player-attributes.js';
+import { TOKEN_ERROR_PREFIX, isTokenError } from './lib/messages.js';
+import { PlayerAttributes, readSourceOptions } from './lib/player-attributes.js';
 import { PlayerAudio } from './lib/player-audio.js';
 import { StatisticsCollector } from './lib/player-statistics.js';
+import { PlayerToken } from './lib/player-token.js';
 import { PlayerView } from './lib/player-view.js';
 import { FrameKind, MAX_FRAME_AGE, MILLISECOND, SECOND, TuvaloError, toTuvaloError } from './lib/protocol.js';
 import { getRewindSeconds } from './lib/rewind.js';
@@ -39,8 +39,8 @@ export class TuvaloPlayer extends PlayerAttributes {
 
   /** @type {TokenSource | undefined} */
   #token;
-  /** Where the worker's latest token came from. @type {TokenSource | undefined} */
-  #usedTokenSource;
+  /** That of the latest worker. @type {PlayerToken | undefined} */
+  #workerToken;
   /** A token function has had its second call since a token was last accepted. */
   #hasRetriedToken = false;
   #collector = new StatisticsCollector();
@@ -89,7 +89,7 @@ export class TuvaloPlayer extends PlayerAttributes {
 
   set token(source) {
     this.#token = source;
-    this.#retryWithNewToken(this.#error);
+    this.#applyTokenSource();
   }
 
   /** True at first, because a browser plays no sound before the first click or key. */
@@ -212,7 +212,7 @@ export class TuvaloPlayer extends PlayerAttributes {
     if (name === 'replay') this.#isReplayOverridden = false;
     if (name === 'match' && oldValue !== newValue && this.#isReplayOverridden) this.#toggleReplay();
     if (CONTROL_ATTRIBUTES.includes(name)) this.#sendControls();
-    else if (name === 'token') this.#retryWithNewToken(this.#error);
+    else if (name === 'token') this.#applyTokenSource();
     else if (oldValue !== newValue) this.load();
   }
 
@@ -246,26 +246,26 @@ export class TuvaloPlayer extends PlayerAttributes {
     return this.#token ?? this.getAttribute('token') ?? '';
   }
 
+  #applyTokenSource() {
+    if (!this.#retryWithNewToken(this.#error)) this.#workerToken?.handleSourceChange();
+  }
+
   /** Reloads and returns true if `error` refuses a token that the page has since replaced. @param {TuvaloError | undefined} error */
   #retryWithNewToken(error) {
-    const hasNewToken = isTokenError(error) && this.#getTokenSource() !== this.#usedTokenSource;
+    const hasNewToken = isTokenError(error) && this.#getTokenSource() !== this.#workerToken?.usedSource;
     if (hasNewToken) this.#reloadAtPosition();
     return hasNewToken;
   }
 
   #startWorker() {
     requireWebCodecs('VideoDecoder');
-    const maxLayer = this.getAttribute('max-layer') ?? '2';
-    if (!['0', '1', '2'].includes(maxLayer)) throw new TuvaloError('bad_request', `max-layer "${maxLayer}" must be 0, 1 or 2`);
-    const options = {
-      match: this.match,
-      coordinators: this.coordinators,
-      site: this.site ?? '',
-      replay: this.hasAttribute('replay'),
-      maxLayer: Number(maxLayer),
-      waits: !this.hasAttribute('no-wait'),
-    };
-    this.#worker = createWorker('player');
+    const options = readSourceOptions(this);
+    const worker = this.#worker = createWorker('player');
+    this.#workerToken = new PlayerToken(options, {
+      getSource: () => this.#getTokenSource(),
+      requestRenewal: () => worker.postMessage({ type: 'renewToken' }),
+      restartPlayback: () => worker === this.#worker && this.#reloadAtPosition(),
+    });
     this.#worker.onmessage = (event) => this.#handleWorkerMessage(event);
     this.#worker.onerror = ({ message }) => this.#finish(createWorkerError(message));
     this.#worker.postMessage({ type: 'start', options });
@@ -289,7 +289,8 @@ export class TuvaloPlayer extends PlayerAttributes {
 
   #sendControls = () => {
     const audioLeadTime = this.#audioLeadTime = this.#audio.leadTime;
-    const paused = this.paused || (this.ownerDocument.hidden && audioLeadTime === undefined);
+    const awaitsTrack = !this.muted && !this.statistics?.presentedCount; // only frames show whether the match has sound
+    const paused = this.paused || (this.ownerDocument.hidden && audioLeadTime === undefined && !awaitsTrack);
     const linkKbps = Math.max(Number(this.getAttribute('simulate-kbps')) || 0, 0);
     this.#worker?.postMessage({ type: 'controls', controls: { paused, linkKbps, audioLeadTime, playbackRate: this.#playbackRate } });
     this.#updateView();
@@ -313,9 +314,10 @@ export class TuvaloPlayer extends PlayerAttributes {
     } else if (data.type === 'token') {
       this.#sendToken(ports[0]);
     } else {
+      const isFirstPicture = !this.statistics?.presentedCount && this.#collector.presentedCount > 0;
       this.statistics = this.#collector.takeSample(data.status, data.byteCount);
       this.#audio.setTrack(data.status.audio);
-      if (this.#audio.leadTime !== this.#audioLeadTime) this.#sendControls();
+      if (this.#audio.leadTime !== this.#audioLeadTime || isFirstPicture) this.#sendControls();
       this.#setState(data.status.state);
       this.#emitEvent('statistics', this.statistics);
     }
@@ -349,12 +351,11 @@ export class TuvaloPlayer extends PlayerAttributes {
 
   /** @param {MessagePort} port */
   async #sendToken(port) {
-    this.#usedTokenSource = this.#getTokenSource();
     try {
-      port.postMessage({ token: await resolveToken(this.#usedTokenSource, this.match ?? '') });
+      port.postMessage({ token: await this.#workerToken?.fetchToken() });
     } catch (cause) {
       const { code, message } = toTuvaloError(cause);
-      port.postMessage({ code, message: `get token: ${message}` });
+      port.postMessage({ code, message: TOKEN_ERROR_PREFIX + message });
     }
   }
 
@@ -362,7 +363,7 @@ export class TuvaloPlayer extends PlayerAttributes {
   #finish(error) {
     this.#stopWorker();
     if (this.#retryWithNewToken(error)) return;
-    if (isTokenError(error) && typeof this.#token === 'function' && !this.#hasRetriedToken) {
+    if (isTokenError(error) && error?.code !== 'revoked' && typeof this.#token === 'function' && !this.#hasRetriedToken) {
       this.#hasRetriedToken = true;
       this.#reloadAtPosition();
       return;

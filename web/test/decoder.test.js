@@ -91,3 +91,20 @@ test('the pictures that a decoder holds at the end of an epoch are output', asyn
   await decoder.flush();
   assert.deepEqual(timestamps, [12, 22]);
 });
+
+for (const frameRate of [2, 5, 8, 30]) {
+  test(`an idle flush loses no B-frame at ${frameRate} frames per second`, async (t) => {
+    const { advanceTime } = installFakeClock(t);
+    globalThis.VideoDecoder = createDecoderClass(({ timestamp }) => ({ timestamp }));
+    globalThis.VideoDecoder.prototype.decodeQueueSize = 0;
+    const [interval, indexes] = [Math.round(1e6 / frameRate), []];
+    const decoder = new FrameDecoder({ handlePicture: ({ timestamp }) => indexes.push(timestamp / interval - 2) }, { flushesWhenIdle: true });
+    for (const [decodeIndex, index] of PYRAMID.entries()) {
+      const frame = { kind: index === 0 ? FrameKind.KEYFRAME : FrameKind.T0, timestamp: decodeIndex * interval, presentation_offset: (index + 2 - decodeIndex) * interval };
+      decoder.decodeFrame(frame, { epoch: 1, codec: 'vp8', reorder_depth: 2 });
+      await advanceTime(interval / 1000);
+    }
+    await advanceTime(1000);
+    assert.deepEqual(indexes, PYRAMID.toSorted());
+  });
+}

@@ -33,3 +33,18 @@ test('an event of a replay precedes its picture only at the end', () => {
   assert.deepEqual(timeline.takeOverdue(60 * SECOND, { isLive: false, hasEnded: false }), []);
   assert.deepEqual(listSequences(timeline.takeOverdue(60 * SECOND, { isLive: false, hasEnded: true })), [9]);
 });
+
+test('an event of an earlier epoch is due at the first picture of a later one', () => {
+  const timeline = new EventTimeline();
+  timeline.takeForPicture(0, 0, 1);
+  timeline.addEvents(0, [createEvent(12), { ...createEvent(2), epoch: 2 }]);
+  assert.deepEqual(listSequences(timeline.takeForPicture(0, 2 * SECOND, 2)), [12, 2]);
+});
+
+test('a full timeline drops only events that a later one replaces', () => {
+  const timeline = new EventTimeline();
+  timeline.takeForPicture(0, 0, 1);
+  timeline.addEvents(0, [createEvent(1), ...Array.from({ length: 2000 }, (_, index) => createEvent(index + 2, 'clock'))]);
+  const sequences = listSequences(timeline.takeForPicture(0, Infinity, 1));
+  assert.deepEqual([sequences[0], sequences.at(-1)], [1, 2001]);
+});

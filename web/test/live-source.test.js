@@ -3,8 +3,8 @@ import { Buffer } from 'node:buffer';
 import { test } from 'node:test';
 import { TokenRefresher, resolveToken } from '../static/lib/api.js';
 import { LiveSource } from '../static/lib/live-source.js';
-import { describePlayer } from '../static/lib/messages.js';
-import { encodeMessage } from '../static/lib/protocol.js';
+import { describeLiveness, describePlayer } from '../static/lib/messages.js';
+import { FrameKind, encodeMessage, splitFrame } from '../static/lib/protocol.js';
 import { installFakeClock } from './fake-clock.js';
 
 /** Replaces WebSocket, and returns every socket but those of joins. It refuses these, as a proxy without WebSockets does. */
@@ -62,11 +62,12 @@ test('a refresh that fails after the token has expired is repeated soon', async 
 });
 
 /** Starts a viewer of one relay, and opens its first socket. `sockets` has every socket that it has dialed. */
-async function connectViewer(t, options = {}, { ticket = {}, token = '' } = {}) {
+async function connectViewer(t, options = {}, setup = {}) {
+  const { ticket, output } = setup;
   const clock = installFakeClock(t);
   const sockets = installSockets();
   t.mock.method(globalThis, 'fetch', async () => Response.json({ match: 'final', relays: [{ node: 'relay-0', url: 'ws://relay' }], ...ticket }));
-  const source = new LiveSource({ coordinators: ['http://coordinator'], match: 'final', ...options }, { fetchToken: async () => token });
+  const source = new LiveSource({ coordinators: ['http://coordinator'], match: 'final', ...options }, { fetchToken: async () => setup.token ?? '', ...output });
   await clock.waitUntil(() => sockets.length > 0);
   sockets[0].onopen();
   return { ...clock, sockets, source };
@@ -179,4 +180,43 @@ test('a viewer renews its ticket at its relay while the coordinators are unreach
     receiveMessage({ type: 'Heartbeat', state: 0, epoch: 1, sequence: 0 });
   }
   assert.deepEqual(source.getStatus().relayURLs, relays.map(({ url }) => url));
+});
+
+test('a token for another subject replaces the connection', async (t) => {
+  const setup = { token: 'a.e30.c' };
+  const { advanceTime, sockets, source } = await connectViewer(t, {}, setup);
+  sockets[0].onmessage({ data: encodeMessage({ type: 'Accept' }).buffer });
+  for (const [claims, expectedSocketCount] of [[{ exp: 2 ** 31 }, 1], [{ sub: 'second' }, 2]]) {
+    setup.token = `a.${Buffer.from(JSON.stringify(claims)).toString('base64url')}.c`;
+    await source.renewToken();
+    await advanceTime(50);
+    assert.deepEqual([sockets.length, sockets[0].onmessage === null], [expectedSocketCount, expectedSocketCount === 2]);
+  }
+});
+
+for (const [scope, expectedDelayMs] of [['watch', 20_000], ['watch undelayed', 0]]) {
+  test(`a token with the scope ${scope} is told of a delay of ${expectedDelayMs} ms`, async (t) => {
+    const { sockets, source } = await connectViewer(t, { waits: true }, { ticket: { state: 'scheduled', delay_ms: 20_000 }, token: createToken(scope) });
+    sockets[0].onmessage({ data: encodeMessage({ type: 'Accept' }).buffer });
+    assert.deepEqual([describeLiveness(source.getStatus()), /delay/.test(describeSource(source).text)], expectedDelayMs ? ['Delayed 20 s', true] : ['Live', false]);
+  });
+}
+
+test('a delayed match stays delayed between its StreamConfig and its first picture', async (t) => {
+  const { advanceTime, sockets, source } = await connectViewer(t, {}, { ticket: { delay_ms: 20_000 } });
+  const receiveMessage = (message) => sockets[0].onmessage({ data: encodeMessage(message).buffer });
+  receiveMessage({ type: 'Accept' });
+  for (let index = 0; index < 40; index++, await advanceTime(100)) receiveMessage({ type: 'Heartbeat', state: 0, epoch: 0, sequence: 0 });
+  receiveMessage({ type: 'StreamConfig', epoch: 1, codec: 'vp8' });
+  assert.equal(source.getStatus().state, 'delayed');
+});
+
+test('an exception before a frame is decoded ends the playback with an error', async (t) => {
+  const errors = [];
+  const output = { countBytes() {}, waitForPage: () => Promise.reject(new Error('broken')), finish: (error) => errors.push(error.message) };
+  const { advanceTime, sockets } = await connectViewer(t, {}, { output });
+  const [chunk] = splitFrame({ epoch: 1, sequence: 1, reference: 0, kind: FrameKind.KEYFRAME, timestamp: 1, capture_time: 0, payload: new Uint8Array(1) });
+  for (const message of [{ type: 'Accept' }, { type: 'StreamConfig', epoch: 1, codec: 'vp8' }, chunk]) sockets[0].onmessage({ data: encodeMessage(message).buffer });
+  await advanceTime(10);
+  assert.deepEqual(errors, ['broken']);
 });

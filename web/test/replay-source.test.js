@@ -20,9 +20,9 @@ function createIndex(segmentCount, fields, lostSecond) {
   return { complete: false, configs: [{ epoch: 1, codec: 'vp09.00.10.08' }], last_timestamp_us: (segmentCount - 1) * SECOND, segments, ...fields };
 }
 
-function encodeSegment(second, trackID) {
+function encodeSegment(second, trackID, presentationOffset = 0) {
   return encodeBox('moof', encodeBox('mfhd', encodeIntegers(0, second + 1)), encodeBox('traf',
-    encodeBox('tfhd', encodeIntegers(0, trackID)), encodeBox('tfdt', encodeIntegers(0, second * (trackID === 1 ? SECOND : 48_000))), encodeBox('trun', encodeIntegers(0xf01, 1, 0, SECOND, 1, 0, 0))));
+    encodeBox('tfhd', encodeIntegers(0, trackID)), encodeBox('tfdt', encodeIntegers(0, second * (trackID === 1 ? SECOND : 48_000))), encodeBox('trun', encodeIntegers(0xf01, 1, 0, SECOND, 1, 0, presentationOffset))));
 }
 
 /** Each key of `indexes` is the host of a relay. The test may set the result's `indexes`, `downHosts`, `truncatingHost` and `foreignHost`. */
@@ -38,7 +38,8 @@ function startReplay(t, indexes) {
     const second = Number(pathname.slice(1));
     const segments = index.segments.slice(Number(searchParams.get('after') || -1) + 1);
     const response = pathname === '/index.json' ? Response.json({ ...index, segments }) : new Response(
-      host === replay.truncatingHost ? new Uint8Array(8) : encodeSegment(second, index.segments.find(({ name }) => name === String(second))?.hasOnlyAudio ? 2 : 1));
+      host === replay.truncatingHost ? new Uint8Array(8) : encodeSegment(second, index.segments.find(({ name }) => name === String(second))?.hasOnlyAudio ? 2 : 1,
+        index.configs[0].presentationOffset));
     return Object.defineProperty(response, 'url', { value: url });
   });
   replay.source = new ReplaySource({ coordinators: ['http://coordinator'], match: 'final' }, {
@@ -278,4 +279,16 @@ test('a seek into the sound after the last picture shows that picture', async (t
   replay.source.seek(20 * SECOND);
   await replay.waitForEnd();
   assert.deepEqual([replay.error, replay.seconds], [undefined, [1]]);
+});
+
+test('a seek finds a picture that is presented after the decode time of the next keyframe', async (t) => {
+  const index = createIndex(8, { complete: true });
+  Object.assign(index.configs[0], { reorder_depth: 2, presentationOffset: SECOND });
+  const replay = startReplay(t, { relay: index });
+  for (const seconds of [3, 6]) {
+    replay.seconds.length = 0;
+    replay.source.seek(seconds * SECOND);
+    await replay.waitUntil(() => replay.seconds.length > 0);
+    assert.equal(replay.seconds[0], seconds);
+  }
 });

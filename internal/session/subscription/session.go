@@ -105,6 +105,12 @@ func New(config Config, connector transport.Transport, handler Handler) *Session
 // SetToken sets the token for later connections.
 func (s *Session) SetToken(token string) { s.token = token }
 
+// Resubscribe replaces every connection, so that servers check the current token. Frames continue after the cursor.
+func (s *Session) Resubscribe(now time.Duration) {
+	s.closeConnections()
+	s.Tick(now)
+}
+
 // SetFeedLimit sets protocol.Subscribe.FeedLimit for later connections.
 func (s *Session) SetFeedLimit(limit int) { s.feedLimit = limit }
 

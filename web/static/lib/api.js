@@ -55,6 +55,12 @@ export function hasScope(token, requiredScope) {
   return typeof scope !== 'string' || scope.split(' ').some((name) => name === requiredScope || name === 'admin');
 }
 
+/** Returns the claims that a relay reads only when a connection opens, in a form that `===` compares. @param {string} token */
+export function describeAccess(token) {
+  const { sub = '', scope = '' } = parseClaims(token) ?? {};
+  return { subject: String(sub), scopes: String(scope).split(' ').sort().join(' ') };
+}
+
 /**
  * A function that throws, hangs or returns an error page causes a retryable error.
  * @param {TokenSource | undefined} source @param {string} match
@@ -295,19 +301,24 @@ export function getRefreshInterval(token) {
 export class TokenRefresher {
   token = '';
   #fetchToken;
+  #handleSubjectChange;
   #timer = 0;
   #stopped = false;
   #failureCount = 0;
 
-  /** @param {() => Promise<string>} fetchToken */
-  constructor(fetchToken) {
+  /** @param {() => Promise<string>} fetchToken @param {() => void} handleSubjectChange follows a token for another subject. */
+  constructor(fetchToken, handleSubjectChange = () => {}) {
     this.#fetchToken = fetchToken;
+    this.#handleSubjectChange = handleSubjectChange;
   }
 
   /** Gets a token now, and schedules the next refresh. A failure keeps the previous token. */
   async refresh() {
     try {
-      this.token = await this.#fetchToken();
+      const token = await this.#fetchToken();
+      const hasNewSubject = describeAccess(this.token || token).subject !== describeAccess(token).subject;
+      this.token = token;
+      if (hasNewSubject) this.#handleSubjectChange();
       this.#failureCount = 0;
       this.#scheduleRefresh(Infinity);
       return this.token;

@@ -15,6 +15,8 @@ const SCHEDULING_MARGIN = 30 * MILLISECOND;
 const MIN_PAGE_DELAY = 10 * MILLISECOND;
 const MAX_PAGE_DELAY = 300 * MILLISECOND;
 const PAGE_DELAY_WINDOW = 10 * SECOND;
+/** A block that precedes the end of the scheduled ones by more replaces them. */
+const MAX_OVERLAP_SECONDS = 0.2;
 /** A change of the volume approaches its target with this time constant, in seconds, so that it does not click. */
 const VOLUME_TIME_CONSTANT = 0.01;
 
@@ -65,7 +67,10 @@ export class AudioOutput {
     const now = readClock();
     this.#pageDelay.addValue(now, now - postedAt, PAGE_DELAY_WINDOW);
     const origin = this.#clock.estimateOrigin(now, context.currentTime);
-    const block = this.#aligner.alignBlock(channels, ((playAt - origin) / SECOND - this.#getLatencySeconds()) * this.sampleRate);
+    const targetIndex = ((playAt - origin) / SECOND - this.#getLatencySeconds()) * this.sampleRate;
+    // The context's clock can stop without an event. The blocks that follow are scheduled too late, until the median has moved.
+    if (this.#aligner.endIndex - targetIndex > MAX_OVERLAP_SECONDS * this.sampleRate) this.discardBlocks();
+    const block = this.#aligner.alignBlock(channels, targetIndex);
     if (!block) return;
     const startSeconds = block.startIndex / this.sampleRate;
     if (startSeconds < context.currentTime) return;

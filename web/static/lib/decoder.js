@@ -1,6 +1,6 @@
 import { CodecSupervisor } from './codec-supervisor.js';
 import { declareNoReordering } from './h264.js';
-import { FrameKind, TuvaloError, getPresentationTime } from './protocol.js';
+import { FrameKind, MILLISECOND, TuvaloError, getPresentationTime } from './protocol.js';
 import { ReorderBuffer } from './reorder-buffer.js';
 
 /**
@@ -21,6 +21,8 @@ import { ReorderBuffer } from './reorder-buffer.js';
 const MAX_QUEUE_SIZE = 2;
 /** Exceeds the interval of base frames, so that a steady stream is never flushed. */
 const IDLE_TIMEOUT_MS = 100;
+/** A longer interval is a pause, or the time before the first frame. */
+const MAX_REORDER_INTERVAL_MS = 500;
 /** A flush costs a second decode of the GOP's base frames, so each of them extends the idle timeout by this. */
 const REDECODE_COST_MS = 10;
 /** With more base frames than this, a held picture is stale before the idle timeout ends. */
@@ -46,6 +48,9 @@ export class FrameDecoder {
   #isFlushed = false;
   #flushesWhenIdle;
   #idleTimer = 0;
+  #decodeTimestamp = -Infinity;
+  /** With B-frames, the time between the two latest frames. A flush before the next one would lose those that precede a held picture. */
+  #reorderIntervalMs = 0;
   /** @type {((value: void) => void)[]} */
   #capacityWaiters = [];
 
@@ -106,6 +111,9 @@ export class FrameDecoder {
       const references = header.kind > FrameKind.T0 ? this.#upperReferences : this.#references;
       if (references.length < MAX_REFERENCE_COUNT) references.push(chunk);
       this.#headers.push({ ...header, timestamp, display: config.display });
+      const intervalMs = (header.timestamp - this.#decodeTimestamp) / MILLISECOND;
+      this.#reorderIntervalMs = config.reorder_depth ? Math.min(intervalMs, MAX_REORDER_INTERVAL_MS) : 0;
+      this.#decodeTimestamp = header.timestamp;
       this.#pictures.observeFrame(header.timestamp, timestamp, config.reorder_depth ?? 0);
       this.#restartIdleTimer();
     });
@@ -137,7 +145,7 @@ export class FrameDecoder {
     this.#idleTimer = setTimeout(() => {
       this.#isFlushed = this.#decoder.isRunning && this.#decoder.queueSize === 0; // with a queue, the decoder is slow rather than idle
       if (this.#isFlushed) this.flush();
-    }, IDLE_TIMEOUT_MS + REDECODE_COST_MS * this.#references.length);
+    }, IDLE_TIMEOUT_MS + this.#reorderIntervalMs + REDECODE_COST_MS * this.#references.length);
   }
 
   /** @param {StreamConfig} config */

@@ -14,6 +14,7 @@ export class EventTimeline {
   /** The presentation time of the latest picture, and when it was presented. */
   #position = -Infinity;
   #presentedAt = -Infinity;
+  #epoch = 0;
 
   /** @param {number} now @param {TimedEvent[]} events In the order of their frames. */
   addEvents(now, events) {
@@ -22,16 +23,26 @@ export class EventTimeline {
       if (latest && compareFrameIDs(event, latest) <= 0) continue;
       if (this.#latest.size === MAX_ENTRY_COUNT) this.#latest.clear();
       this.#latest.set(event.key, event);
-      if (this.#waiting.push({ event, addedAt: now }) > MAX_ENTRY_COUNT) this.#waiting.shift();
+      if (this.#waiting.push({ event, addedAt: now }) > MAX_ENTRY_COUNT) this.#dropReplacedEvent();
     }
   }
 
-  /** Returns the events of a picture. The first picture gets only the latest of each key. @param {number} now @param {number} timestamp */
-  takeForPicture(now, timestamp) {
+  /** Drops the oldest event that a later one of its key replaces, so that the final state is kept. */
+  #dropReplacedEvent() {
+    const index = this.#waiting.findIndex(({ event }) => this.#latest.get(event.key) !== event);
+    this.#waiting.splice(Math.max(index, 0), 1);
+  }
+
+  /**
+   * Returns the events of a picture. The first picture gets only the latest of each key.
+   * @param {number} now @param {number} timestamp @param {number} epoch
+   */
+  takeForPicture(now, timestamp, epoch = 0) {
     const isFirst = this.#position === -Infinity;
     this.#position = timestamp;
+    this.#epoch = epoch;
     this.#presentedAt = now;
-    const events = this.#takeWhile(({ event }) => event.time <= timestamp);
+    const events = this.#takeWhile(({ event }) => this.#isDue(event));
     return isFirst ? events.filter(({ key }, index) => !events.slice(index + 1).some((later) => later.key === key)) : events;
   }
 
@@ -42,7 +53,12 @@ export class EventTimeline {
    */
   takeOverdue(now, { isLive, hasEnded }) {
     return this.#takeWhile(({ event, addedAt }) => (
-      hasEnded || event.time <= this.#position || (isLive && now - Math.max(addedAt, this.#presentedAt) > MAX_FRAME_AGE)));
+      hasEnded || this.#isDue(event) || (isLive && now - Math.max(addedAt, this.#presentedAt) > MAX_FRAME_AGE)));
+  }
+
+  /** An epoch starts after the last picture of the one before, which can precede the times of its events. @param {TimedEvent} event */
+  #isDue(event) {
+    return event.epoch < this.#epoch || event.time <= this.#position;
   }
 
   /** @param {(entry: {event: TimedEvent, addedAt: number}) => boolean} isDue */

@@ -1,4 +1,4 @@
-import { CoordinatorClient, TokenRefresher, getMatchPath, hasScope } from './api.js';
+import { CoordinatorClient, TokenRefresher, describeAccess, getMatchPath, hasScope } from './api.js';
 import { readClock } from './clock.js';
 import { Driver } from './driver.js';
 import { SimulatedLink } from './link.js';
@@ -47,7 +47,7 @@ export class LiveSource {
   #isFetchingTicket = false;
   #isTokenNew = false;
   #ticketError = '';
-  #isDelayed = false;
+  #matchDelayMs = 0;
   /** Why the match has no video, until the next chunk. @type {'not_found' | 'scheduled' | 'interrupted' | undefined} */
   #waitState;
   /** @type {string | undefined} */
@@ -68,7 +68,7 @@ export class LiveSource {
     this.#options = options;
     this.#output = output;
     this.#coordinators = new CoordinatorClient(options.coordinators);
-    this.#tokens = new TokenRefresher(output.fetchToken);
+    this.#tokens = new TokenRefresher(output.fetchToken, () => this.#driver.run((now) => this.#subscription.resubscribe(now)));
     this.#playout = new LivePlayout(output, {
       handlePicture: (picture, header) => this.#handlePicture(picture, header),
       requestKeyframe: () => this.#requestKeyframe(),
@@ -100,6 +100,10 @@ export class LiveSource {
     this.#driver.run((now) => this.#subscription.setPaused(now, paused));
   }
 
+  renewToken() {
+    return this.#tokens.refresh();
+  }
+
   /** @returns {SourceStatus} */
   getStatus() {
     return {
@@ -107,7 +111,7 @@ export class LiveSource {
       detail: this.#subscription.isConnected ? '' : this.#ticketError || this.#subscription.lastError,
       relay: this.#relay, relayURLs: this.#relayURLs, level: this.#subscription.level, connectionCount: this.#connectionCount,
       codec: this.#config?.codec ?? '', decoderErrorCount: this.#playout.videoDecoder.errorCount, matchState: this.#matchState,
-      audio: this.#playout.audioDecoder.status, isDelayed: this.#isDelayed,
+      audio: this.#playout.audioDecoder.status, isDelayed: this.#matchDelayMs > 0, spectatorDelayMs: this.#getSpectatorDelayMs(),
       hasReplay: this.#isRecorded && hasScope(this.#tokens.token, 'replay'),
     };
   }
@@ -125,7 +129,11 @@ export class LiveSource {
     if (this.#waitState) return this.#waitState;
     if (now - this.#pictureAt < MAX_PICTURE_GAP) return 'playing';
     if (now - this.#startedAt < MAX_PICTURE_GAP) return 'connecting';
-    return this.#isDelayed && !this.#config ? 'delayed' : 'waiting';
+    return this.#getSpectatorDelayMs() > 0 && this.#pictureAt === -Infinity ? 'delayed' : 'waiting';
+  }
+
+  #getSpectatorDelayMs() {
+    return this.#matchDelayMs > 0 && !describeAccess(this.#tokens.token).scopes.split(' ').includes('undelayed') ? this.#matchDelayMs : 0;
   }
 
   /** @param {number} now */
@@ -190,7 +198,7 @@ export class LiveSource {
     this.#ticketError = '';
     this.#isTokenNew = false;
     this.#setWaitState(ticket.state);
-    this.#isDelayed = ticket.delay_ms > 0;
+    this.#matchDelayMs = ticket.delay_ms ?? 0;
     this.#isRecorded = !ticket.unrecorded;
     this.#relayURLs = ticket.relays.map((/** @type {Endpoint} */ { url }) => url);
   }
@@ -229,7 +237,7 @@ export class LiveSource {
       markConsumed(readClock());
       this.#driver.run((tickAt) => this.#subscription.tick(tickAt));
       queueFrame?.();
-    });
+    }).catch((error) => this.#output.finish(toTuvaloError(error)));
   }
 
   #requestKeyframe() {

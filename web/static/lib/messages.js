@@ -34,6 +34,10 @@ const REPLAY_STATE_MESSAGES = {
 /** A waiting viewer of a delayed match learns of its start only with the first picture. */
 const DELAYED_START_MESSAGE = { text: 'This match is shown with a delay. Video starts by itself, some time after the match does.' };
 
+/** Starts the message of an error of the page's token function. */
+export const TOKEN_ERROR_PREFIX = 'get token: ';
+const TOKEN_SOURCE_MESSAGE = { text: 'This site could not confirm your access. Video starts as soon as it does.' };
+
 /**
  * These replace the message of a player that has stopped, by the state of its match.
  * @type {Record<string, SpectatorMessage | undefined>}
@@ -68,7 +72,8 @@ export function describePlayer(player) {
   const hasStopped = state === 'ended' || error?.code === 'unknown_match';
   const cause = hasStopped ? MATCH_STATE_MESSAGES[statistics?.matchState ?? ''] : undefined;
   if (cause) return cause;
-  if (state === 'scheduled' && statistics?.isDelayed) return DELAYED_START_MESSAGE;
+  if (state === 'scheduled' && statistics?.spectatorDelayMs) return DELAYED_START_MESSAGE;
+  if (state === 'unreachable' && statistics?.detail.startsWith(TOKEN_ERROR_PREFIX)) return TOKEN_SOURCE_MESSAGE;
   const message = error ? describeError(error) : describeState(state, player.hasAttribute('replay'));
   return message?.action === 'replay' && statistics?.hasReplay === false ? { text: message.text } : message;
 }
@@ -78,6 +83,11 @@ export function describeState(state, isReplay) {
   return (isReplay ? REPLAY_STATE_MESSAGES : STATE_MESSAGES)[state];
 }
 
+/** Labels a live player that is playing. @param {{spectatorDelayMs?: number} | undefined} statistics */
+export function describeLiveness(statistics) {
+  return statistics?.spectatorDelayMs ? `Delayed ${Math.round(statistics.spectatorDelayMs / 1000)} s` : 'Live';
+}
+
 /** @param {{code: string}} error @returns {SpectatorMessage} */
 export function describeError({ code }) {
   return ERROR_MESSAGES[code] ?? { text: 'Something went wrong.', action: 'retry' };
@@ -85,5 +95,5 @@ export function describeError({ code }) {
 
 /** Whether another token can resolve `error`. @param {{code: string} | undefined} error */
 export function isTokenError(error) {
-  return error?.code === 'unauthorized' || error?.code === 'forbidden';
+  return ['unauthorized', 'forbidden', 'revoked'].includes(error?.code ?? '');
 }

@@ -1,4 +1,5 @@
 import { DEFAULT_COORDINATORS } from './hosting.js';
+import { TuvaloError } from './protocol.js';
 
 /** @import {PlayerEvents, TypedEventTarget} from './player-types.js' */
 
@@ -60,4 +61,18 @@ export class PlayerAttributes extends BaseElement {
     if (value === null || value === undefined) this.removeAttribute(name);
     else this.setAttribute(name, value);
   }
+}
+
+/** @param {PlayerAttributes} player @returns {import('./player-types.js').SourceOptions} */
+export function readSourceOptions(player) {
+  const maxLayer = player.getAttribute('max-layer') ?? '2';
+  if (!['0', '1', '2'].includes(maxLayer)) throw new TuvaloError('bad_request', `max-layer "${maxLayer}" must be 0, 1 or 2`);
+  return {
+    match: player.match ?? '',
+    coordinators: player.coordinators,
+    site: player.site ?? '',
+    replay: player.hasAttribute('replay'),
+    maxLayer: Number(maxLayer),
+    waits: !player.hasAttribute('no-wait'),
+  };
 }

@@ -1,5 +1,5 @@
 import { formatDuration } from './duration.js';
-import { ACTION_LABELS, describePlayer } from './messages.js';
+import { ACTION_LABELS, describeLiveness, describePlayer } from './messages.js';
 import { createPart, setIcon } from './player-style.js';
 import { VolumeControls } from './volume-controls.js';
 
@@ -85,9 +85,9 @@ export class PlayerControls {
     const isReplay = player.hasAttribute('replay');
     this.#timeline.hidden = !isReplay;
     this.#liveButton.hidden = !player.statistics?.isLive;
-    this.#time.classList.toggle('live', isPlaying && !isReplay);
+    this.#time.classList.toggle('live', isPlaying && !isReplay && !player.statistics?.spectatorDelayMs);
     if (isReplay) this.#updateTimeline();
-    else if (isPlaying) this.#time.textContent = 'Live';
+    else if (isPlaying) this.#time.textContent = describeLiveness(player.statistics);
     else this.#time.textContent = player.state === 'paused' ? 'Paused' : '';
   }
 

@@ -35,7 +35,7 @@ export const PLAYER_STYLE = `
   .inactive:not(:has(:focus-visible)) { opacity: 0; }
   [part=frame]:has(.inactive:not([hidden])) { cursor: none; }
   @media (hover) { [part=controls] button:hover { background: #fff3; } }
-  [part=time] { margin-right: auto; }
+  [part=time] { margin-right: auto; overflow: hidden; text-overflow: ellipsis; }
   .live::before { content: "● "; color: #ff7a88; }
   [part=timeline] { position: relative; display: flex; flex: 1; min-width: 0; margin: 0 8px; }
   input { width: 100%; height: 44px; margin: 0; accent-color: var(--accent); cursor: pointer; }
@@ -53,7 +53,8 @@ export const PLAYER_STYLE = `
     [part=live], [part=fullscreen] { order: 1; }
     [part=message]:has(~ :not([hidden]) > [part=timeline]:not([hidden])) { padding-bottom: 72px; }
   }
-  @container (max-width: 440px) { [part=volume] { display: none; } }`;
+  @container (max-width: 440px) { [part=volume] { display: none; } }
+  @container (max-width: 240px) { [part=message] { gap: 4px; padding: 2%; line-height: 1.15; } }`;
 
 /**
  * Creates an element that a page can style with `::part(part)`.

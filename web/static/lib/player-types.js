@@ -26,6 +26,7 @@
  * @property {number} [connectionCount] Live only.
  * @property {string[]} [relayURLs] Live only: the relays of the latest ticket.
  * @property {boolean} [isDelayed] Live only: the match has a spectator delay.
+ * @property {number} [spectatorDelayMs] Live only: the spectator delay that applies to this token, which `delayMs` excludes.
  * @property {boolean} [hasReplay] Live only: false if the match has no recording, or the token lacks the scope for it.
  * @property {number} [startSeconds] Replay only: the first stored timestamp.
  * @property {number} [endSeconds] Replay only: the last stored timestamp.
@@ -36,6 +37,7 @@
  * @property {(controls: Controls) => void} setControls
  * @property {() => SourceStatus} getStatus
  * @property {(timestamp: number, hasPassedLoss: boolean) => void} [seek]
+ * @property {() => Promise<string>} [renewToken] Replaces the token that the source keeps for later connections.
  * @property {boolean} [hasPassedLoss]
  *
  * @typedef {object} SourceOutput

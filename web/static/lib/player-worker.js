@@ -58,7 +58,7 @@ function sendPicture(entry) {
 
 /** @param {VideoFrame} picture @param {FrameHeader} header @param {number} [maxWaitMs] */
 function presentPicture(picture, header, maxWaitMs) {
-  const events = eventTimeline.takeForPicture(readClock(), picture.timestamp);
+  const events = eventTimeline.takeForPicture(readClock(), picture.timestamp, header.epoch);
   pictureQueue.addEntry({ picture, header, events, seekTimestamp }, maxWaitMs);
   if (source?.getStatus().state !== reportedState) sendStatus();
 }
@@ -116,6 +116,9 @@ addEventListener('message', ({ data }) => {
       eventTimeline = new EventTimeline();
       for (const entry of pictureQueue.entries) entry.events = [];
       source?.seek?.(data.timestamp, data.hasPassedLoss);
+      break;
+    case 'renewToken':
+      (source?.renewToken?.() ?? fetchToken()).catch(() => {}); // the previous token stays until the next renewal
       break;
     case 'ack':
       pageClock.addSample(data.sentAt, data.pageTime, readClock());

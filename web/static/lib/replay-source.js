@@ -241,9 +241,9 @@ export class ReplaySource {
   async #playSegments(signal) {
     const timeline = this.#timeline;
     const { segments } = timeline;
-    /** Those of the segments from the current one on. @type {Promise<SegmentContent>[]} */
-    const downloads = [];
-    for (let index = timeline.findStart(this.#position); ; index++) {
+    // `downloads` has those of the segments from the current one on.
+    const { startIndex, downloads } = await this.#findFirstSegment(timeline, signal);
+    for (let index = startIndex; ; index++) {
       while (index >= segments.length && !timeline.isComplete && !signal.aborted) {
         await this.#presentation;
         if (!signal.aborted && index >= segments.length) this.#state = 'waiting';
@@ -269,6 +269,22 @@ export class ReplaySource {
     }
   }
 
+  /**
+   * With B-frames, the position can precede the first picture of the segment that has its decode time.
+   * @param {ReplayTimeline} timeline @param {AbortSignal} signal
+   * @returns {Promise<{startIndex: number, downloads: Promise<SegmentContent>[]}>}
+   */
+  async #findFirstSegment(timeline, signal) {
+    const startIndex = timeline.findStart(this.#position);
+    if (!timeline.followsReorderedGOP(startIndex)) return { startIndex, downloads: [] };
+    const segment = timeline.segments[startIndex];
+    const content = await this.#downloadSegment(segment, signal);
+    signal.throwIfAborted();
+    const [keyframe] = content.video;
+    if (keyframe && getPresentationTime(keyframe) > this.#position) return { startIndex: timeline.findStart(segment.start_us - 1), downloads: [] };
+    return { startIndex, downloads: [this.#fetchFrames(segment, signal, content)] };
+  }
+
   /** Paces the segments that have only sound, so that they are not all downloaded at once. @param {number} timestamp @param {AbortSignal} signal */
   async #playAudioUntil(timestamp, signal) {
     await this.#presentation;
@@ -281,14 +297,20 @@ export class ReplaySource {
   /**
    * Returns a segment's video and events, and passes its sound on at once, because that is played ahead.
    * @param {import('./replay-timeline.js').Segment} segment @param {AbortSignal} signal
+   * @param {ReturnType<typeof parseFragment>} [content] if the segment has been downloaded.
    */
-  async #fetchFrames({ name, epoch, lost }, signal) {
-    if (lost) return { frames: [], events: [] };
-    const config = this.#getConfig(epoch);
-    const { video, audio, events } = await this.#recording.fetchResource(`${name}?tracks=events`, (body) => parseFragment(body, config), signal);
+  async #fetchFrames(segment, signal, content) {
+    if (segment.lost) return { frames: [], events: [] };
+    const { video, audio, events } = content ?? await this.#downloadSegment(segment, signal);
     signal.throwIfAborted();
-    this.#playout.addAudioFrames(audio, config);
+    this.#playout.addAudioFrames(audio, this.#getConfig(segment.epoch));
     return { frames: video, events };
+  }
+
+  /** @param {import('./replay-timeline.js').Segment} segment @param {AbortSignal} signal */
+  #downloadSegment({ name, epoch }, signal) {
+    const config = this.#getConfig(epoch);
+    return this.#recording.fetchResource(`${name}?tracks=events`, (body) => parseFragment(body, config), signal);
   }
 
   /** @param {number} epoch */

@@ -75,4 +75,10 @@ export class ReplayTimeline {
     while (this.segments[index]?.dependent) index--;
     return index;
   }
+
+  /** Whether pictures of the GOP before the segment at `index` can be presented after its start, which is a decode time. @param {number} index */
+  followsReorderedGOP(index) {
+    const previous = this.segments[index - 1];
+    return Boolean(previous && !previous.lost && !this.segments[index].lost && !this.endsRun(index - 1) && this.configs.get(previous.epoch)?.reorder_depth);
+  }
 }

@@ -1,17 +1,19 @@
 // The viewer's side of the protocol as a pure state machine. It behaves like
 // internal/session/subscription, as web/testdata/sessions checks, and adds pausing.
 
+import { describeCapabilities } from './capabilities.js';
 import { Failover } from './failover.js';
 import { LinkRate } from './link-rate.js';
 import { MatchIdentity } from './match-identity.js';
 import { PlaybackMonitor } from './playback-monitor.js';
 import {
-  EMPTY_CURSOR, FrameKind, MAX_LAYER_COUNT, MILLISECOND, SourceState, TYPE_NUMBERS, TuvaloError,
+  EMPTY_CURSOR, FrameKind, MILLISECOND, SourceState, TYPE_NUMBERS, TuvaloError,
   canFollowCursor, getCursorAfter, getCursorEpoch, isLastChunk, isVideo, parseMessage,
 } from './protocol.js';
 import { HEDGE_DELAY } from './relay-dialer.js';
 
 /**
+ * @import {CapabilityOptions} from './capabilities.js'
  * @import {Transport} from './driver.js'
  * @import {Bytes, Chunk, Endpoint, FrameID, Message, Ticket} from './protocol.js'
  * @import {RelayConnection} from './relay-connection.js'
@@ -36,7 +38,6 @@ export class Subscription {
 
   #transport;
   #handler;
-  /** The fields of Subscribe that say what the viewer takes. */
   #capabilities;
   #waits;
   /** @type {Failover} */
@@ -51,15 +52,11 @@ export class Subscription {
   #paused = false;
   #finished = false;
 
-  /** @param {Transport} transport @param {SubscriptionHandler} handler */
-  constructor(transport, handler, { maxLayer = MAX_LAYER_COUNT - 1, waits = false, audio = false, events = false, acceptsReordering = false } = {}) {
+  /** @param {Transport} transport @param {SubscriptionHandler} handler @param {{waits?: boolean} & CapabilityOptions} options */
+  constructor(transport, handler, { waits = false, ...options } = {}) {
     this.#transport = transport;
     this.#handler = handler;
-    const tracks = ['video', ...audio ? ['audio'] : [], ...events ? ['events'] : []];
-    this.#capabilities = {
-      base_layer_only: maxLayer === 0, accepts_rebalancing: true, ...(maxLayer !== 1 && { layer_count: MAX_LAYER_COUNT }),
-      ...(tracks.length > 1 && { tracks }), ...(acceptsReordering && { accepts_reordering: true }),
-    };
+    this.#capabilities = describeCapabilities(options);
     this.#waits = waits;
     this.#identity = new MatchIdentity(waits);
     this.#failover = new Failover(transport, {
@@ -126,12 +123,18 @@ export class Subscription {
     if (!this.isConnected) this.#failover.dialer.tickets.recordFailure(now, code);
   }
 
+  /** Replaces every connection, so that relays check the current token. Frames continue after the cursor. @param {number} now */
+  resubscribe(now) {
+    this.#failover.closeConnections();
+    this.#failover.dialer.tickets.isNeeded ||= !this.#ticket.route; // the first connection was to bring it
+    this.tick(now);
+  }
+
   /** A paused subscription gets no frames, keeps no standby and opens no connection. @param {number} now @param {boolean} paused */
   setPaused(now, paused) {
     const current = this.#failover.current;
-    if (paused) {
-      this.#failover.closeSpares();
-    } else if (this.#paused && current) {
+    if (paused) this.#failover.closeSpares();
+    if (!paused && this.#paused && current) {
       this.#failover.makeCurrent(now, current, RESUME_TIMEOUT);
       this.#playback = new PlaybackMonitor();
       current.restartPings();
@@ -224,8 +227,7 @@ export class Subscription {
   }
 
   getDeadline() {
-    const isIdle = this.#finished || this.#paused;
-    return Math.min(this.#failover.current?.getAckDeadline() ?? Infinity, isIdle ? Infinity : this.#failover.getDeadline());
+    return Math.min(this.#failover.current?.getAckDeadline() ?? Infinity, this.#finished || this.#paused ? Infinity : this.#failover.getDeadline());
   }
 
   /** @param {number} now @param {RelayConnection} connection @param {Chunk} chunk @param {number} messageSize */
@@ -351,8 +353,7 @@ export class Subscription {
   }
 
   /**
-   * Finishes if no relay would answer differently, and otherwise throws. A spare's refusal
-   * never interrupts a current connection.
+   * Finishes if no relay would answer differently, and otherwise throws. A spare's refusal never interrupts a current connection.
    * @param {RelayConnection} connection @param {TuvaloError} refusal
    */
   #receiveError(connection, refusal) {

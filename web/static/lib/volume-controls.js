@@ -10,7 +10,7 @@ export class VolumeControls {
   #button = createPart('button', 'mute');
   #slider = createPart('input', 'volume', { 'type': 'range', 'step': '5', 'aria-label': 'Volume' });
   elements = [this.#button, this.#slider];
-  /** The viewer or the page has chosen whether to hear the sound. */
+  /** The sound has been unmuted, so the viewer or the page has chosen any later muting. */
   #hasChosen = false;
   /** The state before the current gesture, which can itself end the state "blocked". */
   #wasBlocked = false;
@@ -21,7 +21,7 @@ export class VolumeControls {
     this.#markActive = markActive;
     this.#button.onclick = () => this.#toggleMuted();
     this.#slider.oninput = () => this.#setPercent(this.#slider.valueAsNumber);
-    player.addEventListener('volumechange', () => { this.#hasChosen = true; });
+    player.addEventListener('volumechange', () => { this.#hasChosen ||= !player.muted; });
     for (const type of ['pointerdown', 'keydown']) {
       player.addEventListener(/** @type {any} */ (type), () => { this.#wasBlocked = player.audioState === 'blocked'; }, true);
     }
@@ -51,7 +51,7 @@ export class VolumeControls {
     if (!this.#isAvailable()) return false;
     if (event.target === this.#slider && /^(Arrow|Home|End|Page)/.test(event.key)) return true;
     const step = PERCENT_STEP_BY_KEY[event.key];
-    if (step) this.#setPercent(this.#getPercent() + step);
+    if (step) this.#changePercent(step);
     else if (event.key.toLowerCase() !== 'm') return false;
     else if (!event.repeat) this.#toggleMuted();
     event.preventDefault();
@@ -64,6 +64,11 @@ export class VolumeControls {
 
   #getPercent() {
     return this.#player.muted ? 0 : Math.round(this.#player.volume * 100);
+  }
+
+  /** A step down leaves a muted player as it is, so that unmuting restores its volume. @param {number} step */
+  #changePercent(step) {
+    if (step > 0 || !this.#player.muted) this.#setPercent(this.#getPercent() + step);
   }
 
   /** @param {number} percent */

@@ -12,6 +12,8 @@ import { getToken } from './token.js';
 const grid = getElement('matches');
 /** @type {Map<string, HTMLElement>} */
 const cardsByMatch = new Map();
+/** The cards that were appended while the grid was in use. @type {WeakSet<HTMLElement>} */
+const appendedCards = new WeakSet();
 
 /** @param {MatchInfo} info */
 function offersReplay({ state, abandoned, unrecorded }) {
@@ -55,7 +57,7 @@ export function clearCards() {
 
 /**
  * Shows the first `limit` of `matches`. While the grid has the pointer or the focus,
- * no card moves: new cards are appended, and those of unlisted matches are dimmed.
+ * no card moves: new cards are appended until it is left, and those of unlisted matches are dimmed.
  * @param {MatchInfo[]} matches @param {number} limit
  */
 export function showCards(matches, limit) {
@@ -63,12 +65,13 @@ export function showCards(matches, limit) {
   const indexesByMatch = new Map(matches.map(({ match }, index) => [match, index]));
   for (const [match, card] of cardsByMatch) {
     card.classList.toggle('unlisted', !indexesByMatch.has(match));
-    if (isInUse || (indexesByMatch.get(match) ?? limit) < limit) continue;
+    if (isInUse || ((indexesByMatch.get(match) ?? limit) < limit && !appendedCards.has(card))) continue;
     card.remove();
     cardsByMatch.delete(match);
   }
   matches.slice(0, limit).forEach((info, index) => {
     const card = cardsByMatch.get(info.match) ?? grid.insertBefore(createElement('a', 'card'), isInUse ? null : grid.children.item(index));
+    if (isInUse && !cardsByMatch.has(info.match)) appendedCards.add(card);
     cardsByMatch.set(info.match, card);
     updateCard(card, info);
   });

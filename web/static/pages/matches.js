@@ -3,10 +3,11 @@ import { getElement } from './dom.js';
 import { formatCount, formatNumber } from './format.js';
 import { clearCards, getPlaybackURL, showCards } from './match-cards.js';
 import { createMatchChooser, setUpPlayer } from './playback.js';
-import { searchMatches } from './search.js';
+import { containsNumbers, filterByEndTime, searchMatches } from './search.js';
 import {
   MAX_LIST_LENGTH, fetchJSON, fetchMatches, listMatches, restorePageState, setMatchLinks, setQueryParameters, showError, startPolling,
 } from './site.js';
+import { getToken } from './token.js';
 
 /** @import {MatchInfo} from './site.js' */
 
@@ -31,6 +32,7 @@ const listsByState = {};
 /** The matches whose IDs start with `prefix`. @type {{prefix: string, matches: MatchInfo[], isComplete: boolean}} */
 let idSearch = { prefix: '', matches: [], isComplete: true };
 let idSearchTimer = 0;
+let listedToken = getToken();
 let selectedState = STATES.find((state) => state === parameters.get('state')) ?? 'live';
 let cardLimit = CARDS_PER_PAGE;
 /** Applied once the lists have loaded. */
@@ -54,7 +56,13 @@ function findResults() {
   const listed = getShownStates().flatMap((state) => listsByState[state]?.matches ?? []);
   const listedIDs = new Set(listed.map(({ match }) => match));
   const found = idSearch.prefix === getQuery() ? idSearch.matches.filter(({ match }) => !listedIDs.has(match)) : [];
-  return searchMatches([...listed, ...found], getQuery());
+  return searchMatches(filterByEndTime([...listed, ...found], getRange()), getQuery());
+}
+
+/** Returns the bounds of the time range that is on the screen. @returns {Record<string, string>} */
+function getRange() {
+  const bounds = selectedState === 'ended' ? Object.entries(rangeInputs).filter(([, input]) => input.value && input.validity.valid) : [];
+  return Object.fromEntries(bounds.map(([name, input]) => [name, new Date(input.value).toISOString()]));
 }
 
 /** Says what a search has left out. */
@@ -120,28 +128,28 @@ async function openFirstResult() {
   if (!isLoaded()) await Promise.all([refreshLists(), searchIDs()]);
   // An incomplete or outdated list can lack the exact ID.
   const fetchExactMatch = async () => fetchJSON(getMatchPath(getQuery()));
-  const info = await fetchExactMatch().catch(() => findResults()[0]);
+  const info = await fetchExactMatch().catch(() => findResults().find((result) => containsNumbers(result, getQuery())));
   if (info) location.assign(getPlaybackURL(info));
 }
 
 /** Lists one more than the cards can show, the latest end first. */
 function listRecordings() {
-  const bounds = selectedState === 'ended' ? Object.entries(rangeInputs).filter(([, input]) => input.value && input.validity.valid) : [];
-  const range = Object.fromEntries(bounds.map(([name, input]) => [name, new Date(input.value).toISOString()]));
   const maxCount = getQuery() ? SEARCHED_RECORDING_COUNT : Math.min(cardLimit + 1, MAX_LIST_LENGTH);
-  return fetchMatches({ state: 'ended', order: 'newest', ...range }, maxCount);
+  return fetchMatches({ state: 'ended', order: 'newest', ...getRange() }, maxCount);
 }
 
 async function searchIDs() {
   const prefix = getQuery();
-  const noResult = { matches: [], isComplete: true };
   const reportError = (/** @type {unknown} */ cause) => {
     showError(cause);
     return { matches: [], isComplete: false };
   };
-  const result = ID_PATTERN.test(prefix) ? await fetchMatches({ state: 'all', prefix }, ID_SEARCH_LIMIT).catch(reportError) : noResult;
+  // The API compares the exact case, and most IDs are in lower case.
+  const variants = ID_PATTERN.test(prefix) ? [...new Set([prefix, prefix.toLowerCase()])] : [];
+  const results = await Promise.all(variants.map((variant) => fetchMatches({ state: 'all', prefix: variant }, ID_SEARCH_LIMIT).catch(reportError)));
   if (prefix !== getQuery() || (!prefix && !idSearch.prefix)) return;
-  idSearch = { prefix, ...result };
+  const matches = results.flatMap((result) => result.matches).sort((first, second) => Date.parse(second.ended_at ?? '') - Date.parse(first.ended_at ?? '') || 0);
+  idSearch = { prefix, matches, isComplete: results.every(({ isComplete }) => isComplete) };
   showPage();
 }
 
@@ -166,13 +174,24 @@ search.value = parameters.get('q') ?? '';
 searchIDs();
 for (const [name, input] of Object.entries(rangeInputs)) {
   input.value = parameters.get(name) ?? '';
+  input.onblur = () => getElement('range-error').toggleAttribute('hidden', Object.values(rangeInputs).every(({ validity }) => validity.valid));
   input.onchange = () => {
     setQueryParameters({ [name]: input.value });
     listsByState.ended = undefined;
     changeFilter();
-    refreshLists();
+    // The new cards move the fields.
+    refreshLists().then(() => getElement('range').matches(':focus-within') && getElement('range').scrollIntoView({ block: 'nearest' }));
   };
 }
+// The lists of a removed token must not stay on the screen.
+addEventListener('tokenchange', () => {
+  const wasRemoved = listedToken && !getToken();
+  listedToken = getToken();
+  if (!wasRemoved) return;
+  for (const state of STATES) listsByState[state] = undefined;
+  idSearch = { prefix: '', matches: [], isComplete: true };
+  changeFilter();
+});
 search.oninput = () => {
   if (!new URLSearchParams(location.search).has('q')) refreshLists();
   changeFilter();

@@ -8,10 +8,12 @@ import { formatBitrate, formatNumber, formatTime } from './format.js';
 import { fetchJSON, getMatchURL, requestedMatch, setMatchLinks } from './site.js';
 import { createTokenButton, getToken, recordTokenVerdict } from './token.js';
 
-/** In these states the match has no video for anyone. */
-const STATES_WITHOUT_VIDEO = ['waiting', 'interrupted', 'ended'];
+/** In these states the match has no video for this token, whatever the link. */
+const STATES_WITHOUT_VIDEO = ['waiting', 'delayed', 'interrupted', 'ended'];
 /** How long a match without video is not chosen again. */
 const EXCLUSION_DURATION_MS = 60_000;
+
+const VOLUME_KEY = 'tuvalo-volume';
 
 /** The mean time between two requests for the title and start of a scheduled match. */
 const SCHEDULE_POLL_INTERVAL_MS = 30_000;
@@ -32,7 +34,7 @@ function describePlayback(player) {
   const statistics = ['ended', 'error'].includes(player.state) ? undefined : player.statistics;
   const liveMetrics = {
     Layers: LEVEL_LABELS[statistics?.level ?? ''],
-    Delay: statistics?.delayMs ? `${formatNumber(statistics.delayMs)} ms` : '',
+    Delay: statistics?.delayMs ? `${formatNumber(statistics.delayMs + (statistics.spectatorDelayMs ?? 0))} ms` : '',
     Relay: statistics?.relay,
   };
   return {
@@ -61,16 +63,20 @@ function createAction({ error, state, statistics }) {
   return Object.assign(createElement('a', 'button primary', 'Check the certificate'), { href, target: '_blank' });
 }
 
+/** Keeps the volume through the tab's navigations. @param {TuvaloPlayer} player */
+function restoreVolume(player) {
+  player.volume = Number(sessionStorage.getItem(VOLUME_KEY) ?? 1);
+  player.addEventListener('volumechange', () => sessionStorage.setItem(VOLUME_KEY, String(player.volume)));
+}
+
 /** Connects a player to the page's token, links and list of metrics. */
 export function setUpPlayer(idPrefix = '') {
   const player = getElement(`${idPrefix}player`, TuvaloPlayer);
   const updateMetrics = () => showMetrics(getElement(`${idPrefix}metrics`), describePlayback(player));
   player.site = new URLSearchParams(location.search).get('site');
+  restoreVolume(player);
   player.token = getToken();
-  addEventListener('tokenchange', () => {
-    if (player.token && !getToken()) player.load();
-    player.token = getToken();
-  });
+  addEventListener('tokenchange', () => { player.token = getToken(); });
   player.addEventListener('statechange', () => {
     if (player.state === 'playing' || isTokenError(player.error)) recordTokenVerdict(player.token, !player.error);
     const action = createAction(player);
@@ -116,7 +122,7 @@ export function playRequestedMatch() {
   // In these states the match exists and the token is valid.
   player.addEventListener('statechange', () => {
     getElement('start-time').hidden = player.state !== 'scheduled';
-    if (!needsInfo || !['scheduled', 'delayed', 'playing', ...STATES_WITHOUT_VIDEO].includes(player.state)) return;
+    if (!needsInfo || !['scheduled', 'playing', ...STATES_WITHOUT_VIDEO].includes(player.state)) return;
     needsInfo = false;
     refreshInfo();
   });

@@ -35,7 +35,10 @@ export function groupByMatch(nodes, qualityByMatch, viewerCounts) {
       const tree = trees.get(load.match) ?? {
         match: load.match, viewerCount: viewerCounts.get(load.match) ?? 0, members: [], quality: qualityByMatch.get(load.match),
       };
-      tree.members.push({ ...load, node });
+      // A relay also reports the stream of a delayed match's casters, without their viewers.
+      const previous = tree.members.at(-1);
+      if (previous?.node !== node) tree.members.push({ ...load, node });
+      else if (load.viewer_count) Object.assign(previous, load);
       trees.set(load.match, tree);
     }
   }

@@ -60,6 +60,8 @@ async function downloadRecording(part) {
 
 copyButton.onclick = copyLink;
 downloadButton.onclick = () => downloadRecording();
+// The player's keys need the focus. A click from the keyboard has a `detail` of 0.
+getElement('recording-actions').onclick = ({ detail }) => detail > 0 && player.focus({ preventScroll: true, focusVisible: false });
 player.addEventListener('frame', () => { getElement('recording-actions').hidden = false; });
 player.addEventListener('error', ({ detail }) => {
   if (detail.code === 'unknown_match') getElement('recording-actions').hidden = true;

@@ -11,6 +11,23 @@ function splitWords(text) {
   return letters.replace(/[^ -~]/g, (letter) => BASE_LETTERS[letter] ?? letter).split(WORD_GAP_PATTERN).filter(Boolean);
 }
 
+/** Whether each number of `query` is a whole number of the item's ID or title. @param {{match: string, title?: string}} item @param {string} query */
+export function containsNumbers({ match, title = '' }, query) {
+  const listNumbers = (/** @type {string} */ text) => splitWords(text).filter((word) => /^\d+$/.test(word)).map(BigInt);
+  const numbers = listNumbers(`${match} ${title}`);
+  return listNumbers(query).every((number) => numbers.includes(number));
+}
+
+/**
+ * Returns the finished matches that ended within `range`, or all items if it has no bound.
+ * @template {{ended_at?: string}} Item
+ * @param {Item[]} items @param {{ended_since?: string, ended_before?: string}} range
+ */
+export function filterByEndTime(items, { ended_since: since, ended_before: before }) {
+  return items.filter(({ ended_at: endedAt = '' }) => (
+    (!since || Date.parse(endedAt) >= Date.parse(since)) && (!before || Date.parse(endedAt) < Date.parse(before))));
+}
+
 /**
  * Returns the items whose ID or title contains every word of `query`. The exact ID comes first, then an ID or
  * title that is the whole query, and then one that contains it. Whole words precede parts of words. Ties keep their order.

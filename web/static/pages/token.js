@@ -70,7 +70,7 @@ getElement('remove-token').onclick = () => setToken('');
 getElement('close-token').onclick = () => dialog.close();
 getElement('token-form').onsubmit = (event) => {
   event.preventDefault();
-  const token = parseToken(input.value);
+  const token = parseToken(input.value.replace(/^.*#token=/, ''));
   if (token && parseClaims(token)) setToken(token);
   else getElement('token-error').textContent = 'This is not a token. Paste all of it: three parts, separated by dots.';
 };

@@ -1,16 +1,18 @@
+import { describeLiveness } from '../lib/messages.js';
 import { getRewindSeconds } from '../lib/rewind.js';
 import { getElement } from './dom.js';
 import { getReplayURL, playRequestedMatch } from './playback.js';
 import { requestedMatch } from './site.js';
 
 /** @type {Record<string, string | undefined>} */
-const STATE_LABELS = { playing: 'Live', waiting: 'Stalled', scheduled: 'Upcoming' };
+const STATE_LABELS = { waiting: 'Stalled', scheduled: 'Upcoming' };
 
 const player = playRequestedMatch();
 
 player.addEventListener('statechange', () => {
-  getElement('state').textContent = STATE_LABELS[player.state] ?? player.state.replace('_', ' ');
-  getElement('state').classList.toggle('live', player.state === 'playing');
+  const { state, statistics } = player;
+  getElement('state').textContent = state === 'playing' ? describeLiveness(statistics) : STATE_LABELS[state] ?? state.replace('_', ' ');
+  getElement('state').classList.toggle('live', state === 'playing' && !statistics?.spectatorDelayMs);
 });
 
 function updateReplayLink() {
