@@ -17,7 +17,9 @@ import (
 
 const (
 	defaultFrameRate = 30
-	startSkipReason  = "input does not start with a keyframe"
+	// maxWarningCount bounds the memory and the log of an input, whose bytes some warnings quote.
+	maxWarningCount = 64
+	startSkipReason = "input does not start with a keyframe"
 
 	unprovenEndWarning = "the format does not show whether the last frame is complete; " +
 		"if the input was cut, viewers see a damaged picture"
@@ -238,8 +240,12 @@ func (r *reader) reportSkippedFrames() {
 }
 
 func (r *reader) warnOnce(message string) {
-	if !r.warnings[message] {
-		r.warnings[message] = true
-		r.OnWarning(message)
+	if r.warnings[message] || len(r.warnings) > maxWarningCount {
+		return
 	}
+	if len(r.warnings) == maxWarningCount {
+		message = fmt.Sprintf("the input has caused %d different warnings, and further ones are omitted", maxWarningCount)
+	}
+	r.warnings[message] = true
+	r.OnWarning(message)
 }

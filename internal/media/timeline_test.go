@@ -175,7 +175,8 @@ func TestBurstsAfterAStillPictureAreNotStretched(t *testing.T) {
 	}
 }
 
-func TestLiveInputDelaysNeitherASpikeNorAPause(t *testing.T) {
+// Only the next frame tells a spike from a pause whose sender waits after each frame.
+func TestLiveInputDelaysOnlyASpikeAndByOneFrame(t *testing.T) {
 	const interval, spikeIndex, pauseIndex = 40 * time.Millisecond, 10, 20
 	getCaptureTime := func(index int) time.Duration {
 		return time.Duration(index)*interval + time.Duration(index/pauseIndex)*5*time.Second
@@ -197,7 +198,8 @@ func TestLiveInputDelaysNeitherASpikeNorAPause(t *testing.T) {
 		}()
 		var frameCount int
 		testenv.RequireNoError(t, ReadFrames(input, ReadOptions{OnWarning: func(string) {}, OnFrame: func(frame Frame) error {
-			if delay := time.Since(startTime) - frame.Timestamp; frame.Timestamp != getCaptureTime(frameCount) || delay != 0 {
+			expectedDelay := map[int]time.Duration{spikeIndex: interval}[frameCount]
+			if delay := time.Since(startTime) - frame.Timestamp; frame.Timestamp != getCaptureTime(frameCount) || delay != expectedDelay {
 				t.Errorf("frame %d has timestamp %v and a delay of %v", frameCount, frame.Timestamp, delay)
 			}
 			frameCount++

@@ -1,6 +1,11 @@
 package timeline
 
-import "math"
+import (
+	"math"
+	"time"
+
+	"tuvalo.example/spectator/protocol"
+)
 
 const (
 	// Audio follows its own sample count, which is more exact than timestamps. It returns to those if it is
@@ -10,6 +15,7 @@ const (
 	maxAudioLead, maxAudioOverlap = 0.5, 1
 	// A packet that no offset fits waits for maxAudioWait of video, or for maxAudioGap if it is just early.
 	maxAudioWait, maxAudioGap = 2, 10
+	maxTrackSkew              = float64(protocol.MaxTrackSkew / time.Second)
 )
 
 // AudioOutput is the time of one audio packet on the timeline.
@@ -25,11 +31,13 @@ type audioTrack struct {
 	pending   []audioPacket
 	arrival   float64 // of the latest packet
 	isStarted bool
+	// videoSeconds is the video's latest output when the latest packet arrived.
+	videoSeconds float64
 	// end is that of the latest packet that was not dropped.
 	end float64
 	// offset is that of the video when the audio's timestamps last changed their course.
 	offset   float64
-	previous Input // the latest with a timestamp
+	previous audioPacket // the latest with a timestamp
 	// errorCount counts the consecutive packets that are early, or if it is negative, late.
 	errorCount int
 	// waitStart is the video's position when the oldest pending packet began to wait, if isWaiting.
@@ -45,6 +53,7 @@ type audioPacket struct {
 // AddAudio appends a packet. arrival is that of AddVideo.
 func (t *Timeline) AddAudio(input Input, arrival, duration float64) {
 	t.audio.pending, t.audio.arrival = append(t.audio.pending, audioPacket{input, duration}), arrival
+	t.audio.videoSeconds = t.seconds
 }
 
 // MapAudio is MapVideo for audio. After an irregular step, a packet waits until the video has made that step too,
@@ -57,10 +66,14 @@ func (t *Timeline) MapAudio(isForced bool) (output AudioOutput, isReady bool) {
 	packet := a.pending[0]
 	isRepeat := a.isStarted && packet.TimeBase == a.previous.TimeBase && math.Abs(packet.Seconds-a.previous.Seconds) < maxTick
 	switch {
+	case !packet.HasTimestamp && a.errorCount <= -maxErrorCount: // it follows a dropped packet, and may overlap too
+		packet.Input = a.previous.Input
+		packet.Seconds += a.previous.duration
+		output = a.followOffset(packet)
 	case !packet.HasTimestamp || isRepeat:
 		output = AudioOutput{Seconds: a.end, IsDropped: !a.isStarted}
 	case a.isStarted && math.Abs(packet.Seconds+a.offset-a.end) <= maxAudioJitter:
-		output = a.followOffset(packet.Input)
+		output = a.followOffset(packet)
 	default:
 		var isReplaced bool
 		if isReplaced, isReady = t.chooseAudioOffset(isForced); !isReady {
@@ -70,7 +83,7 @@ func (t *Timeline) MapAudio(isForced bool) (output AudioOutput, isReady bool) {
 			a.isStarted, a.end = true, packet.Seconds+a.offset
 		}
 		a.errorCount = int(math.Copysign(maxErrorCount, packet.Seconds+a.offset-a.end))
-		output = a.followOffset(packet.Input)
+		output = a.followOffset(packet)
 		output.IsReplaced = isReplaced
 	}
 	if !output.IsDropped {
@@ -80,9 +93,9 @@ func (t *Timeline) MapAudio(isForced bool) (output AudioOutput, isReady bool) {
 	return output, true
 }
 
-func (a *audioTrack) followOffset(input Input) AudioOutput {
-	a.previous = input
-	switch deviation := input.Seconds + a.offset - a.end; {
+func (a *audioTrack) followOffset(packet audioPacket) AudioOutput {
+	a.previous = packet
+	switch deviation := packet.Seconds + a.offset - a.end; {
 	case deviation > maxAudioError:
 		a.errorCount = max(a.errorCount, 0) + 1
 	case deviation < -maxAudioError:
@@ -92,7 +105,7 @@ func (a *audioTrack) followOffset(input Input) AudioOutput {
 	}
 	if a.errorCount >= maxErrorCount {
 		a.errorCount = 0
-		return AudioOutput{Seconds: input.Seconds + a.offset}
+		return AudioOutput{Seconds: packet.Seconds + a.offset}
 	}
 	return AudioOutput{Seconds: a.end, IsDropped: a.errorCount <= -maxErrorCount}
 }
@@ -106,7 +119,8 @@ func (t *Timeline) chooseAudioOffset(isForced bool) (isReplaced, isReady bool) {
 		earliest = a.end - maxAudioJitter
 	}
 	fits := func(offset, maxLead float64) bool {
-		return packet.Seconds+offset <= position+maxLead && (!a.isStarted || packet.Seconds+offset >= earliest)
+		isTooEarly := a.isStarted && packet.Seconds+offset < earliest || !a.isStarted && t.isAudioClockBehind(offset)
+		return packet.Seconds+offset <= position+maxLead && !isTooEarly
 	}
 	if !a.isWaiting {
 		a.waitStart, a.isWaiting = position, true
@@ -128,6 +142,14 @@ func (t *Timeline) chooseAudioOffset(isForced bool) (isReplaced, isReady bool) {
 	return isReplaced, true
 }
 
+// isAudioClockBehind reports whether the first packets precede the video at offset, and stay behind it
+// although both tracks keep arriving. Audio that merely starts before the video catches up, or ends.
+func (t *Timeline) isAudioClockBehind(offset float64) bool {
+	a := &t.audio
+	return a.pending[0].Seconds+offset < -maxTrackSkew && a.getLatestSeconds()+offset < t.seconds-maxTrackSkew &&
+		a.videoSeconds >= t.seconds-maxAudioOverlap
+}
+
 // getLatestSeconds returns the last timestamp of a pending packet. The first of them has one.
 func (a *audioTrack) getLatestSeconds() float64 {
 	index := len(a.pending) - 1
@@ -137,9 +159,10 @@ func (a *audioTrack) getLatestSeconds() float64 {
 	return a.pending[index].Seconds
 }
 
-// isPauseWithAudio reports whether the audio has continued during the step to frame.
+// isPauseWithAudio reports whether the audio has continued during the step to frame. It allows for audio that
+// was behind the video before the step.
 func (t *Timeline) isPauseWithAudio(frame *pendingFrame) bool {
 	current := &t.groups[t.current]
 	return t.audio.isStarted && !frame.isRepeat && !current.isBaseChanged && current.step > 0 &&
-		frame.Seconds+t.offset <= t.audio.end+maxAudioOverlap
+		frame.Seconds+t.offset <= t.audio.end+maxAudioOverlap+min(max(-current.audioLead, 0), maxTrackSkew)
 }

@@ -24,9 +24,32 @@ func (t *Timeline) findLiveClock(frame *pendingFrame) (clock liveClock, isLive b
 	return clock, t.current >= minNeighborCount && clock.latest-clock.earliest <= maxRelativeJitter*duration
 }
 
-// compareWithClock judges the step of a live input, and needs no later frame.
-func (t *Timeline) compareWithClock(frame *pendingFrame, clock liveClock) (replacement float64, isKept bool) {
+// isEarlyPause reports whether the step to frame is a pause that neither the arrival times nor the audio confirm.
+// The latency may have fallen to its lowest value during a pause, as it does when an encoder drops frames.
+func (t *Timeline) isEarlyPause(frame *pendingFrame, clock liveClock) bool {
 	const maxLead = 1 // a frame that is this far ahead of the clock may just have had a lower latency
+	current := &t.groups[t.current]
+	return current.isPlausible() && current.isLong(getMedianInterval(t.groups[:t.current])) &&
+		frame.Seconds+t.offset > max(clock.latest, frame.arrival-t.minLatency)+maxLead && !t.isPauseWithAudio(frame)
+}
+
+// adoptNextArrival reports whether a pause has passed between frame and the next one, as it does if the sender
+// waits after each frame instead of before it. The frame's group then takes that later arrival.
+func (t *Timeline) adoptNextArrival(frame *pendingFrame, clock liveClock) bool {
+	if len(t.pending) < 2 || frame.isRepeat || !t.groups[t.current+1].isPlausible() {
+		return false
+	}
+	delayed := *frame
+	delayed.arrival = t.pending[1].arrival
+	if clock.latest += delayed.arrival - frame.arrival; t.isEarlyPause(&delayed, clock) {
+		return false
+	}
+	t.groups[t.current+1].arrival = delayed.arrival
+	return true
+}
+
+// compareWithClock judges the step of a live input. Only an early pause needs the next frame.
+func (t *Timeline) compareWithClock(frame *pendingFrame, clock liveClock) (replacement float64, isKept bool) {
 	current, candidate := &t.groups[t.current], frame.Seconds+t.offset
 	interval := getMedianInterval(t.groups[:t.current])
 	if previous := &t.groups[max(t.current-1, 0)]; frame.isRepeat && previous.hasRepeats && previous.isPlausible() {
@@ -41,8 +64,8 @@ func (t *Timeline) compareWithClock(frame *pendingFrame, clock liveClock) (repla
 	switch {
 	case !current.isPlausible():
 		return replacement, t.isContinued(interval)
-	case current.isLong(interval) && candidate > clock.latest+maxLead:
-		return replacement, false
+	case t.isEarlyPause(frame, clock):
+		return replacement, t.adoptNextArrival(frame, clock)
 	}
 	return replacement, !current.hasRepeats || candidate >= min(t.seconds, clock.earliest-tolerance)
 }

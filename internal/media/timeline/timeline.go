@@ -4,7 +4,7 @@
 // There is one rule. A step of the input is kept if it agrees with a reference clock, and is otherwise
 // replaced by that clock's step, which changes the offset of all later timestamps. The reference is the
 // arrival time of a live input, and otherwise the median frame interval of the neighboring frames.
-// Audio takes the offset of the video.
+// Audio takes the offset of the video, and a step that the audio confirms is always kept.
 // journal/decisions/timeline-rule.md has the measurements.
 package timeline
 
@@ -89,6 +89,8 @@ type group struct {
 	isClosed, isBaseChanged bool
 	// output is that of the first frame, once it is mapped.
 	output float64
+	// audioLead is how far the audio had then advanced beyond output.
+	audioLead float64
 	// verdict holds for all frames of the group. It is zero until the step is compared with its neighbors.
 	verdict verdict
 }
@@ -172,6 +174,9 @@ func (t *Timeline) enterGroup(output float64) {
 		t.groups = t.groups[1:]
 	}
 	t.groups[t.current].output = output
+	if t.audio.isStarted {
+		t.groups[t.current].audioLead = t.audio.end - output
+	}
 	t.minLatency = min(t.minLatency, t.groups[t.current].getLatency())
 }
 
@@ -181,6 +186,9 @@ func (t *Timeline) mapTimestamp(frame *pendingFrame, isForced bool) (output Outp
 	replacement, isKept := 0.0, true
 	if !t.isRegular(frame) {
 		if clock, isLive := t.findLiveClock(frame); isLive {
+			if !isForced && len(t.pending) == 1 && t.isEarlyPause(frame, clock) {
+				return Output{}, false
+			}
 			replacement, isKept = t.compareWithClock(frame, clock)
 		} else if isForced || t.hasLookahead(frame) {
 			replacement, isKept = t.compareWithNeighbors(frame)
