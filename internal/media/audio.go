@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"tuvalo.example/spectator/internal/media/codec"
 	"tuvalo.example/spectator/internal/media/container"
 	"tuvalo.example/spectator/protocol"
 )
@@ -25,6 +26,24 @@ func (r *reader) handleAudio(packet *container.Packet) error {
 	if len(packet.Data) == 0 || packet.IsOmitted {
 		return nil
 	}
+	if packet.Audio.IsOpus() || !codec.HasADTSHeader(packet.Data) {
+		return r.addAudio(packet)
+	}
+	_, payloads, err := codec.ParseADTS(packet.Data) // some encoders leave these headers, which browsers do not decode
+	if len(payloads) == 0 {
+		r.warnOnce("audio packets are skipped, because " + err.Error())
+	}
+	for _, packet.Data = range payloads {
+		if err := r.addAudio(packet); err != nil {
+			return err
+		}
+		packet.HasTimestamp = false
+	}
+	return nil
+}
+
+// addAudio takes one raw packet.
+func (r *reader) addAudio(packet *container.Packet) error {
 	duration, err := packet.Audio.MeasurePacket(packet.Data)
 	switch {
 	case err != nil:
@@ -35,9 +54,9 @@ func (r *reader) handleAudio(packet *container.Packet) error {
 		return nil
 	}
 	frame := Frame{Kind: protocol.Audio, Payload: packet.Data, Config: protocol.StreamConfig{Audio: r.audioConfig}}
-	r.pendingAudio = append(r.pendingAudio, frame)
+	r.pendingAudio, r.audioDuration = append(r.pendingAudio, frame), r.audioDuration+convertSeconds(duration)
 	r.timeline.AddAudio(packet.Input, r.totalWait.Seconds(), duration)
-	return r.emitAudio(false)
+	return r.emitPictures(false) // the packet may have confirmed a pause
 }
 
 // emitAudio passes on the packets whose timestamps are known, or all of them if isEnd is true.

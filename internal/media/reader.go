@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"tuvalo.example/spectator/internal/media/codec"
@@ -53,7 +54,7 @@ type ReadOptions struct {
 	// MayBeCut is true if the end of the input may be a crash of its writer. A last frame
 	// whose end the format does not prove is then skipped.
 	MayBeCut bool
-	// OnFrame stops the reading by returning an error.
+	// OnFrame stops the reading by returning an error. The callbacks run one at a time, on any goroutine.
 	OnFrame   func(frame Frame) error
 	OnWarning func(message string)
 }
@@ -75,7 +76,7 @@ func DemuxFrames(demux container.Demuxer, options ReadOptions) error {
 	r := &reader{
 		ReadOptions: options, nominalFrameRate: defaultFrameRate, skipReason: startSkipReason, warnings: map[string]bool{},
 	}
-	err := demux(container.Options{OmitsAudio: options.OmitsAudio, OnWarning: r.warnOnce}, r.receivePacket)
+	err := r.readPackets(demux)
 	if !r.hasFailed {
 		err = cmp.Or(r.emitPictures(true), err)
 	}
@@ -100,11 +101,17 @@ func isValidFrameRate(frameRate float64) bool {
 
 type reader struct {
 	ReadOptions
-	warnings map[string]bool
+	// mutex is held by the demuxer's callbacks and by holdTimer, which runs while the demuxer waits for input.
+	mutex     sync.Mutex
+	holdTimer *time.Timer
+	timerErr  error
+	warnings  map[string]bool
 	// totalWait is the time spent waiting for the input since its first packet, and readStart the start of
 	// the current wait. The time in OnFrame is omitted, so that a file that is sent in real time is not live.
 	totalWait time.Duration
 	readStart time.Time
+	// audioDuration is that of all audio packets that were read.
+	audioDuration time.Duration
 
 	// These fields describe the pictures that were parsed.
 	codec                     codec.Name
@@ -139,17 +146,6 @@ type reader struct {
 	gops            gopMonitor
 	isDiscontinuous bool // for the next Frame
 	hasFailed       bool // no later picture may be passed on
-}
-
-func (r *reader) receivePacket(packet container.Packet) error {
-	if !r.readStart.IsZero() {
-		r.totalWait += time.Since(r.readStart)
-	}
-	defer func() { r.readStart = time.Now() }()
-	if packet.Audio != nil {
-		return r.handleAudio(&packet)
-	}
-	return r.handleVideo(packet)
 }
 
 func (r *reader) handleVideo(packet container.Packet) error {

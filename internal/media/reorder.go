@@ -33,6 +33,8 @@ type reorderBuffer struct {
 	hasReleased   bool
 	// hasPresentationTimes is true once the container's timestamps have followed the reordering.
 	hasPresentationTimes bool
+	// hasReordered is true once a picture has preceded the one that was decoded before it.
+	hasReordered bool
 	// hasLeadingPictures is true once a picture has been presented before the keyframe of its GOP.
 	hasLeadingPictures bool
 }
@@ -60,7 +62,7 @@ func (b *reorderBuffer) addPicture(added *picture) (released []*picture) {
 		b.isProbing = added.Sequence.IsDepthUnknown && !b.isProbed
 	}
 	if count := len(b.held); count > 0 && added.Order < b.held[count-1].Order {
-		b.hasPresentationTimes = added.input.Seconds < b.held[count-1].input.Seconds
+		b.hasReordered, b.hasPresentationTimes = true, added.input.Seconds < b.held[count-1].input.Seconds
 		b.hasLeadingPictures = b.hasLeadingPictures || b.held[0].Kind == protocol.Keyframe && added.Order < b.held[0].Order
 	}
 	added.config.ReorderDepth, b.held = b.depth, append(b.held, added)
@@ -74,8 +76,9 @@ func (b *reorderBuffer) addPicture(added *picture) (released []*picture) {
 }
 
 // isPredictable reports whether the timestamp of a held picture should already tell its times.
-func (b *reorderBuffer) isPredictable(p *picture) bool {
-	return b.hasPresentationTimes && !b.isProbing && p.config.ReorderDepth > 0 &&
+// If p isOverdue, it suffices that no timestamp has contradicted the reordering.
+func (b *reorderBuffer) isPredictable(p *picture, isOverdue bool) bool {
+	return (b.hasPresentationTimes || isOverdue && !b.hasReordered) && !b.isProbing && p.config.ReorderDepth > 0 &&
 		(p.Kind != protocol.Keyframe || !b.hasLeadingPictures)
 }
 

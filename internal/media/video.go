@@ -25,6 +25,8 @@ type picture struct {
 	// input and nominalStep are the arguments for the timeline.
 	input       timeline.Input
 	nominalStep float64
+	// These are the reader's totalWait and audioDuration when the picture was read.
+	arrival, audioDuration time.Duration
 
 	gop                      *gopTimes
 	presentationTime         time.Duration // valid if hasTime
@@ -38,7 +40,7 @@ func (r *reader) addPicture(added *picture) error {
 	if added.Kind == protocol.Keyframe {
 		r.currentGOP = new(gopTimes)
 	}
-	added.gop = r.currentGOP
+	added.gop, added.arrival, added.audioDuration = r.currentGOP, r.totalWait, r.audioDuration
 	r.pending, r.pendingBytes = append(r.pending, added), r.pendingBytes+len(added.Payload)
 	if added.skipReason == "" {
 		r.submitPictures(r.reorder.addPicture(added))
@@ -109,10 +111,19 @@ func (r *reader) mapPicture(isForced bool) (isMapped bool) {
 
 // hasTimes reports whether the oldest pending picture can be passed on. A reference picture leaves the
 // reorder buffer only after its B-frames, so it does not wait for that while the timestamps are regular.
+// After holdTimeout, a pause counts as regular.
 func (r *reader) hasTimes(p *picture) bool {
 	hasDecodeTime := p.skipReason != "" || p.Kind == protocol.Keyframe || len(*p.gop) > 0
-	if !p.hasTime && hasDecodeTime && r.reorder.isPredictable(p) {
-		seconds, isRegular := r.timeline.PredictVideo(p.input, maxReorderSeconds)
+	// Unless the timestamps have jumped, a step is in doubt only while no picture arrives.
+	isOffsetKnown := !r.timeline.HasPendingVideo() || r.isOverdue(r.pending[len(r.pending)-1])
+	if isOverdue := r.isOverdue(p); !p.hasTime && hasDecodeTime && isOffsetKnown && r.reorder.isPredictable(p, isOverdue) {
+		maxLead := float64(maxReorderSeconds)
+		if isOverdue && p.Kind == protocol.Keyframe { // it is decoded after a pause, so it must not overtake the audio
+			maxLead += float64(p.config.ReorderDepth)*p.nominalStep + (r.audioDuration - p.audioDuration).Seconds()
+		} else if isOverdue {
+			maxLead = cmp.Or(p.input.MaxPause, timeline.DefaultMaxPause)
+		}
+		seconds, isRegular := r.timeline.PredictVideo(p.input, maxLead)
 		p.presentationTime, p.hasTime = convertSeconds(seconds), isRegular
 	}
 	return p.hasTime && hasDecodeTime

@@ -51,6 +51,29 @@ func ParseAACConfig(description []byte) (*AudioFormat, error) {
 	}, float64(sampleCount)/float64(config.SampleRate))
 }
 
+// ParseADTS returns the AAC packets that data has with ADTS headers, and the format in the first header.
+// No raw packet starts with such a header, whose first bits would end it.
+func ParseADTS(data []byte) (format *AudioFormat, packets [][]byte, err error) {
+	var frames mpeg4audio.ADTSPackets
+	if !HasADTSHeader(data) || frames.Unmarshal(data) != nil {
+		return nil, nil, errors.New("an ADTS header is corrupt, or announces several blocks")
+	}
+	for _, frame := range frames {
+		packets = append(packets, frame.AU)
+	}
+	config := mpeg4audio.AudioSpecificConfig{Type: frames[0].Type, SampleRate: frames[0].SampleRate, ChannelConfig: frames[0].ChannelConfig}
+	description, err := config.Marshal()
+	if err == nil {
+		format, err = ParseAACConfig(description)
+	}
+	return format, packets, err
+}
+
+// HasADTSHeader reports whether data starts with the sync word and the layer of an ADTS header.
+func HasADTSHeader(data []byte) bool {
+	return len(data) >= 2 && data[0] == 0xff && data[1]&0xf6 == 0xf0
+}
+
 // ParseOpusHead removes the pre-skip, which a container's timestamps account for. A viewer's decoder
 // would apply it again, at whichever packet it starts.
 func ParseOpusHead(head []byte) (*AudioFormat, error) {

@@ -26,11 +26,22 @@ const (
 // ErrUnknownParameterSet is the error of a delta frame. It is normal before a stream's first keyframe.
 var ErrUnknownParameterSet = errors.New("H.264 slice precedes its SPS or PPS")
 
+var errSeparateSlices = fmt.Errorf("%w: the slices of one H.264 picture are sent as separate frames; "+
+	"send each picture as one message or sample, or encode one slice per picture", ErrUnsupported)
+
+// pictureIdentity has fields that are equal in the slices of one picture, by section 7.4.1.2.4.
+type pictureIdentity struct {
+	nalHeader   byte
+	frameNumber uint
+	order       int
+}
+
 type h264Parser struct {
 	sequenceSets   [maxSPSID + 1]parameterSet
 	pictureSets    [maxPPSID + 1]parameterSet
 	frameNumber    uint // frame_num of the latest reference slice
 	referenceOrder int  // its picture order count
+	latestPicture  pictureIdentity
 }
 
 // parameterSet is the latest SPS or PPS with one ID.
@@ -45,7 +56,8 @@ type parameterSet struct {
 // accessUnit accumulates what the units of one frame imply.
 type accessUnit struct {
 	Frame
-	hasSlice bool
+	hasSlice, hasFirstMacroblock bool
+	identity                     pictureIdentity
 	// isLowPriority is true for a reference with nal_ref_idc 1, in a stream that permits its loss.
 	isLowPriority bool
 	// missingSets holds the parameter sets that the frame needs and that a viewer who
@@ -77,6 +89,14 @@ func (p *h264Parser) ParseFrame(packet []byte) (Frame, error) {
 	for _, unit := range units {
 		if err := p.parseUnit(picture, unit); err != nil {
 			return Frame{}, err
+		}
+	}
+	if picture.hasSlice {
+		isContinuation := picture.identity == p.latestPicture
+		if p.latestPicture = picture.identity; !picture.hasFirstMacroblock && isContinuation {
+			return Frame{}, errSeparateSlices
+		} else if !picture.hasFirstMacroblock {
+			return Frame{}, errors.New("H.264 frame lacks its first slice")
 		}
 	}
 	if picture.isLowPriority && picture.Kind == protocol.T1 {
@@ -169,7 +189,7 @@ func (s *parameterSet) replace(picture *accessUnit, set parameterSet) {
 func (p *h264Parser) parseSlice(picture *accessUnit, unit []byte) error {
 	const sliceTypeCount, referenceMask = 5, 0x60
 	fields := bits.NewEBSPReaderFromSlice(unit[1:])
-	fields.ReadExpGolomb() // first_mb_in_slice
+	picture.hasFirstMacroblock = fields.ReadExpGolomb() == 0 || picture.hasFirstMacroblock
 	sliceType, pictureID := avc.SliceType(fields.ReadExpGolomb()), fields.ReadExpGolomb()
 	if fields.AccError() != nil || sliceType >= 2*sliceTypeCount || pictureID > maxPPSID {
 		return errors.New("H.264 slice header is truncated or corrupt")
@@ -214,6 +234,7 @@ func (p *h264Parser) parseSlice(picture *accessUnit, unit []byte) error {
 		unusedBits := strconv.IntSize - orderBits
 		picture.Order = p.referenceOrder - (p.referenceOrder-int(fields.Read(orderBits)))<<unusedBits>>unusedBits
 	}
+	picture.identity = pictureIdentity{unit[0], frameNumber, picture.Order}
 	if unit[0]&referenceMask != 0 {
 		const lowPriority = 0x20
 		p.referenceOrder = picture.Order

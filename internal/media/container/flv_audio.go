@@ -23,6 +23,10 @@ type flvAudio struct {
 	// format is nil until there is such a track, and unusableErr then says what a configuration lacked.
 	format      *codec.AudioFormat
 	unusableErr error
+	// isFormatInBand is true while format is that of ADTS headers, for lack of a configuration.
+	isFormatInBand bool
+	// hasUnsupportedCodec limits the warnings, because each part of a tag can name another codec.
+	hasUnsupportedCodec bool
 }
 
 func splitFLVAudio(body []byte) ([]flvPart, error) {
@@ -70,13 +74,22 @@ func (a *flvAudio) convertPart(input stream, part flvPart) Packet {
 	switch parse := flvAudioParsers[part.codecTag]; {
 	case a.format != nil && part.trackID != a.trackID:
 		input.warnOfOtherAudioTracks(slices.Index(a.trackIDs, a.trackID))
-	case parse == nil && !isConfiguration:
+	case parse == nil && !isConfiguration && !a.hasUnsupportedCodec:
+		a.hasUnsupportedCodec = true
 		input.warnOfUnusableAudio(newUnsupportedAudio(fmt.Sprintf("the FLV codec %q", part.codecTag)).err)
-	case parse == nil:
+	case parse == nil, isConfiguration && len(part.data) == 0 && a.format != nil:
 	case isConfiguration:
 		a.format, a.unusableErr = parse(part.data)
-		a.trackID = part.trackID
+		a.trackID, a.isFormatInBand = part.trackID, false
 		return Packet{Audio: a.format}
+	case (a.format == nil || a.isFormatInBand) && part.codecTag == "mp4a" && codec.HasADTSHeader(part.data):
+		format, _, err := codec.ParseADTS(part.data)
+		if err != nil {
+			input.warnOfUnusableAudio(err)
+			break
+		}
+		a.format, a.trackID, a.isFormatInBand = format, part.trackID, true
+		return Packet{Audio: a.format, Data: bytes.Clone(part.data)}
 	case a.format == nil:
 		input.warnOfUnusableAudio(cmp.Or(a.unusableErr, errors.New("its packets precede its configuration")))
 	default:

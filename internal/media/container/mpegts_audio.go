@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/asticode/go-astits"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/substructs"
 
 	"tuvalo.example/spectator/internal/media/codec"
@@ -83,7 +82,7 @@ func (a *audioAssembler) isAtHeader(data []byte) bool {
 	if a.opusFormat != nil {
 		return readUint(data[:2])&0xffe0 == 0x7fe0
 	}
-	return readUint(data[:2])&0xfff6 == 0xfff0
+	return codec.HasADTSHeader(data)
 }
 
 // takePacket returns the next complete packet. It has no Audio if there is none, or if err says why it is unusable.
@@ -128,18 +127,11 @@ func (a *audioAssembler) parsePacket(data []byte) (Packet, error) {
 		_, err := unit.Unmarshal(data)
 		return Packet{Audio: a.opusFormat, Data: bytes.Clone(unit.Packet)}, err
 	}
-	var frames mpeg4audio.ADTSPackets
-	if frames.Unmarshal(data) != nil {
-		return Packet{}, errors.New("an ADTS header is corrupt, or announces several blocks")
-	}
-	frame := frames[0]
-	config := mpeg4audio.AudioSpecificConfig{Type: frame.Type, SampleRate: frame.SampleRate, ChannelConfig: frame.ChannelConfig}
-	description, err := config.Marshal()
+	format, packets, err := codec.ParseADTS(data)
 	if err != nil {
 		return Packet{}, err
 	}
-	format, err := codec.ParseAACConfig(description)
-	return Packet{Audio: format, Data: bytes.Clone(frame.AU)}, err
+	return Packet{Audio: format, Data: bytes.Clone(packets[0])}, nil
 }
 
 // chooseAudio follows the first audio stream in the program of videoPID that can be published.

@@ -1,6 +1,7 @@
 package container
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,6 +32,8 @@ func convertConfiguration(track Track, data []byte) Packet {
 		packet.Data, packet.Damage = joinParameterSets(record), err
 		if errors.Is(err, avc.ErrLengthSize) {
 			packet.Damage = errLengthSize
+		} else if errors.Is(err, avc.ErrCannotParseAVCExtension) { // it follows the parameter sets, and decoders ignore it
+			packet.Damage = nil
 		}
 	case track.Codec == codec.AV1:
 		record, _ := av1.DecodeAV1CodecConfRec(data) // optional, because keyframes repeat it
@@ -39,15 +42,28 @@ func convertConfiguration(track Track, data []byte) Packet {
 	return packet
 }
 
-// convertSample returns the packet for a sample, whose H.264 units have length prefixes.
+// convertSample returns the packet for a sample, whose H.264 units should have length prefixes.
+// ffmpeg leaves start codes instead if the encoder has given it no global header.
 func convertSample(track Track, sample []byte, timestamp timeline.Input) Packet {
 	packet := Packet{Track: track, Data: sample, Input: timestamp}
 	if track.Codec == codec.H264 && len(sample) > 0 {
 		units, err := avc.GetNalusFromSample(sample)
-		packet.Data = nal.JoinUnits(units)
-		if err != nil || slices.ContainsFunc(units, func(unit []byte) bool { return len(unit) == 0 }) {
-			packet.Data, packet.Damage = sample, errors.New("the lengths of a frame's H.264 units are corrupt")
+		if err == nil && !hasZeroedUnits(units) {
+			packet.Data = nal.JoinUnits(slices.DeleteFunc(units, func(unit []byte) bool { return len(unit) == 0 }))
+		} else if !bytes.HasPrefix(sample, []byte(nal.StartCode)) {
+			packet.Damage = errors.New("the lengths of a frame's H.264 units are corrupt")
 		}
 	}
 	return packet
+}
+
+// hasZeroedUnits reports whether two empty units are adjacent or one is alone, as in data that zeros have overwritten.
+// Some encoders write a single one among intact units.
+func hasZeroedUnits(units [][]byte) bool {
+	for index, unit := range units {
+		if len(unit) == 0 && (len(units) == 1 || index > 0 && len(units[index-1]) == 0) {
+			return true
+		}
+	}
+	return false
 }

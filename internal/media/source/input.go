@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -156,12 +157,18 @@ type StreamSource interface {
 	Flush()
 }
 
-// OpenStream is OpenFile for a Stream.
+// OpenStream is OpenFile for a Stream. It turns a panic in reading it into an error of this one stream.
 func OpenStream(ctx context.Context, name string, stream Stream) (StreamSource, error) {
 	s := &inputSource{
 		name: name, queue: frameQueue{maxByteCount: stream.MaxQueuedBytes}, closeInput: stream.Stop, onWarning: stream.OnWarning,
 	}
-	return s.start(ctx, func(options media.ReadOptions) error {
+	return s.start(ctx, func(options media.ReadOptions) (err error) {
+		defer func() {
+			if cause := recover(); cause != nil {
+				stream.OnWarning(fmt.Sprintf("panic: %v\n%s", cause, debug.Stack()))
+				err = errors.New("the stream could not be parsed")
+			}
+		}()
 		return cmp.Or(media.DemuxFrames(stream.Demux, options), ErrPipeClosed)
 	})
 }
@@ -222,6 +229,7 @@ func (s *inputSource) enqueueFrame(ctx context.Context, frame media.Frame) error
 			return now
 		}
 		s.pacer.observeFullQueue(now, s.queue.getOldest().Timestamp)
+		wait.Notify(s.arrived) // the schedule may have moved
 		return noDeadline
 	})
 }

@@ -35,8 +35,10 @@ type pacer struct {
 	// windows holds up to windowCount complete windows, and then the current one.
 	windows      []arrivalWindow
 	firstArrival time.Duration
-	isLive       bool
-	isRecording  bool // final
+	// latestOffset is that of the latest arrival. realTimeOffset is the lowest of the first one and of all steady ones.
+	latestOffset, realTimeOffset time.Duration
+	isLive                       bool
+	isRecording                  bool // final
 	// isProvisional is true while isLive rests on the short windows of the startup.
 	isProvisional bool
 	// burstDuration is how much video a live source regularly delivers at once.
@@ -54,14 +56,14 @@ type arrivalWindow struct {
 
 func (p *pacer) observeArrival(now, timestamp time.Duration) {
 	offset, duration := now-timestamp, windowDuration
-	if p.isProvisional && offset < p.sendOffset-maxCountedWait { // a recording has sped up
+	if p.latestOffset = offset; p.isProvisional && offset < p.sendOffset-maxCountedWait { // a recording has sped up
 		p.isLive, p.isProvisional = false, false
 	}
 	if !p.isLive && now-p.firstArrival < startupDuration {
 		duration = startupWindowDuration
 	}
 	if len(p.windows) == 0 {
-		p.sendOffset, p.firstArrival = offset, now
+		p.sendOffset, p.realTimeOffset, p.firstArrival = offset, offset, now
 	} else if current := &p.windows[len(p.windows)-1]; now-current.startTime < duration {
 		current.minOffset, current.maxOffset = min(current.minOffset, offset), max(current.maxOffset, offset)
 		return
@@ -72,7 +74,7 @@ func (p *pacer) observeArrival(now, timestamp time.Duration) {
 		p.isLive, p.sendOffset, p.burstDuration = true, math.MaxInt64, math.MaxInt64
 		p.isProvisional = now-p.windows[0].startTime < windowCount*windowDuration
 		for _, window := range p.windows {
-			p.sendOffset = min(p.sendOffset, window.maxOffset)
+			p.sendOffset, p.realTimeOffset = min(p.sendOffset, window.maxOffset), min(p.realTimeOffset, window.minOffset)
 			p.burstDuration = min(p.burstDuration, window.maxOffset-window.minOffset)
 		}
 	}
@@ -84,6 +86,7 @@ func (p *pacer) observeArrival(now, timestamp time.Duration) {
 func (p *pacer) observeDiscontinuity(now, timestamp time.Duration) {
 	if silence := now - timestamp - p.sendOffset; p.isLive && silence > 0 {
 		p.sendOffset, p.lowestOffset = p.sendOffset+silence, p.lowestOffset+silence
+		p.realTimeOffset += silence
 		for index := range p.windows {
 			window := &p.windows[index]
 			window.startTime, window.minOffset, window.maxOffset = window.startTime+silence, window.minOffset+silence, window.maxOffset+silence
@@ -103,10 +106,14 @@ func (p *pacer) isSteady() bool {
 }
 
 // observeFullQueue reports that reading has paused while the frame with oldestTimestamp waits.
-// No live source is a whole queue ahead of its schedule.
+// A whole queue ahead of its schedule, an input is a recording if it is also ahead of real time.
+// Otherwise it is catching up after a delay, and the schedule follows it.
 func (p *pacer) observeFullQueue(now, oldestTimestamp time.Duration) {
-	if now < oldestTimestamp+p.sendOffset {
+	isAheadOfSchedule := now < oldestTimestamp+p.sendOffset
+	if p.latestOffset < p.realTimeOffset-maxCountedWait && (isAheadOfSchedule || !p.isLive) {
 		p.isLive, p.isRecording = false, true
+	} else if isAheadOfSchedule && !p.isRecording {
+		p.sendOffset = now - oldestTimestamp
 	}
 }
 

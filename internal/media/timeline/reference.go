@@ -58,7 +58,7 @@ func (t *Timeline) compareWithClock(frame *pendingFrame, clock liveClock) (repla
 		clock.latest += previous.step
 	}
 	replacement = min(max(t.seconds+interval, clock.earliest), clock.latest)
-	if replacement > t.seconds+defaultMaxPause {
+	if replacement > t.seconds+DefaultMaxPause {
 		replacement = t.seconds + interval
 	}
 	switch {
@@ -74,7 +74,16 @@ func (t *Timeline) compareWithClock(frame *pendingFrame, clock liveClock) (repla
 func (t *Timeline) hasLookahead(frame *pendingFrame) bool {
 	current, laterCount := &t.groups[t.current], len(t.groups)-t.current-2
 	isOverdue := t.arrival-frame.arrival > maxWait && (current.hasRepeats || laterCount >= minNeighborCount)
-	return laterCount >= neighborCount || isOverdue || t.isConfirmedPause(frame)
+	return laterCount >= neighborCount || isOverdue || t.isConfirmedPause(frame) || t.isPassedByAudio(frame)
+}
+
+// isPassedByAudio reports whether frame must not wait for later groups, because the audio has reached it.
+// A long step still waits for maxAudioAdvance, in which a spike would end.
+func (t *Timeline) isPassedByAudio(frame *pendingFrame) bool {
+	const maxAudioAdvance = 0.5
+	current := &t.groups[t.current]
+	return !current.hasRepeats && current.isPlausible() && t.audio.isStarted &&
+		(!current.isLong(getMedianInterval(t.groups[:t.current])) || t.isPauseWithAudio(frame) && t.audio.end > frame.audioEnd+maxAudioAdvance)
 }
 
 // isConfirmedPause reports whether the step to frame has also passed in real time.

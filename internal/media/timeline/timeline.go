@@ -19,8 +19,8 @@ const (
 	neighborCount = 10
 	// tolerance is how far a step may differ from the reference in addition to a factor of 2.
 	tolerance = 0.25
-	// defaultMaxPause is the longest step that is kept, unless audio continues during it.
-	defaultMaxPause = 60
+	// DefaultMaxPause is the longest step that is kept, unless audio continues during it.
+	DefaultMaxPause = 60
 	// A step between -maxBackwardJitter and maxTick is a repeat, which a muxer may have made increase. Until
 	// there has been a longer one, maxInitialTick applies, so that an excessive frame rate stays recognizable.
 	maxBackwardJitter, maxTick, maxInitialTick = 0.1, 0.0025, 0.0005
@@ -74,7 +74,9 @@ type Timeline struct {
 type pendingFrame struct {
 	Input
 	arrival, nominalStep float64
-	isRepeat             bool
+	// audioEnd is the end of the audio when the frame was added.
+	audioEnd float64
+	isRepeat bool
 }
 
 // group is a frame with a new timestamp, and the following frames that repeat it or have none.
@@ -106,7 +108,7 @@ func (g *group) getLatency() float64 { return g.arrival - g.output }
 // AddVideo appends a frame in presentation order. arrival is the time for which the reader has waited for the
 // input so far. A frame without a timestamp follows the previous one after nominalStep, which may be 0.
 func (t *Timeline) AddVideo(input Input, arrival, nominalStep float64) {
-	frame := pendingFrame{Input: input, arrival: arrival, nominalStep: nominalStep}
+	frame := pendingFrame{Input: input, arrival: arrival, nominalStep: nominalStep, audioEnd: t.audio.end}
 	if len(t.groups) > 0 {
 		last := &t.groups[len(t.groups)-1]
 		step := input.Seconds - last.highest
@@ -157,12 +159,15 @@ func (t *Timeline) MapVideo(isForced bool) (output Output, isReady bool) {
 }
 
 // PredictVideo returns the time that a later frame gets if all steps until then are kept. isRegular
-// is false if the frame is not within maxLead after the latest one, or a step is still in doubt.
+// is false if the frame is not within maxLead after the latest one.
 func (t *Timeline) PredictVideo(input Input, maxLead float64) (seconds float64, isRegular bool) {
 	seconds = input.Seconds + t.offset
-	return seconds, input.HasTimestamp && t.hasOffset && len(t.pending) == 0 &&
+	return seconds, input.HasTimestamp && t.hasOffset &&
 		input.TimeBase == t.groups[t.current].TimeBase && seconds > t.seconds+maxTick && seconds <= t.seconds+maxLead
 }
+
+// HasPendingVideo reports whether MapVideo has yet to return a frame, whose step may change the offset.
+func (t *Timeline) HasPendingVideo() bool { return len(t.pending) > 0 }
 
 func (t *Timeline) enterGroup(output float64) {
 	switch {
@@ -224,7 +229,7 @@ func (t *Timeline) isRegular(frame *pendingFrame) bool {
 
 // isPlausible reports whether the step is one that a correct clock can make.
 func (g *group) isPlausible() bool {
-	return g.isClosed && !g.isBaseChanged && g.step > 0 && g.step <= cmp.Or(g.MaxPause, defaultMaxPause)
+	return g.isClosed && !g.isBaseChanged && g.step > 0 && g.step <= cmp.Or(g.MaxPause, DefaultMaxPause)
 }
 
 // isLong reports whether the step exceeds what its frames need at interval.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	elements "github.com/at-wat/ebml-go/webm"
 
 	"tuvalo.example/spectator/internal/media/isobmff"
+	"tuvalo.example/spectator/protocol"
 )
 
 // Element IDs of RFC 8794 and RFC 9559.
@@ -65,8 +67,8 @@ func (w *Writer) encodeHeader(lastTime time.Duration, cuesSize int64) ([]byte, e
 	index.SeekHead.Seek.SeekID, index.SeekHead.Seek.SeekPosition = []byte(cuesID), uint64(w.offset-w.segmentOffset)
 	err := errors.Join(prefixError, ebml.Marshal(&index, &seekHead), ebml.Marshal(&struct {
 		Info   elements.Info
-		Tracks elements.Tracks
-	}{info, elements.Tracks{TrackEntry: w.listTracks()}}, &description))
+		Tracks trackList
+	}{info, trackList{w.listTracks()}}, &description))
 	if err != nil {
 		return nil, err
 	}
@@ -78,14 +80,56 @@ func (w *Writer) encodeHeader(lastTime time.Duration, cuesSize int64) ([]byte, e
 	return slices.Concat(appendElementHeader(prefix.Bytes(), segmentID, segmentSize), firstElement, description.Bytes()), nil
 }
 
-func (w *Writer) listTracks() []elements.TrackEntry {
+type trackList struct{ TrackEntry []trackEntry }
+
+// trackEntry replaces elements.TrackEntry, whose Video has no display size and no projection.
+type trackEntry struct {
+	TrackNumber, TrackUID uint64
+	CodecID               string
+	CodecPrivate          []byte `ebml:",omitempty"`
+	TrackType             uint64
+	SeekPreRoll           uint64 `ebml:",omitempty"`
+	Audio                 *elements.Audio
+	Video                 *videoSettings
+}
+
+type videoSettings struct {
+	PixelWidth, PixelHeight     uint64
+	DisplayWidth, DisplayHeight uint64 `ebml:",omitempty"`
+	Projection                  *projection
+}
+
+// projection has degrees. A yaw of 180 mirrors the picture, and the roll is counterclockwise.
+type projection struct {
+	ProjectionType                        uint64
+	ProjectionPoseYaw, ProjectionPoseRoll float64
+}
+
+func describeVideo(config *protocol.StreamConfig) *videoSettings {
+	video, display := &videoSettings{PixelWidth: uint64(config.Width), PixelHeight: uint64(config.Height)}, config.Display
+	if aspect := display.PixelAspect; aspect[0] != 0 { // browsers take these as pixels, and not only as a ratio
+		ratio := float64(aspect[0]) / float64(aspect[1])
+		video.DisplayWidth = uint64(math.Round(float64(config.Width) * max(ratio, 1)))
+		video.DisplayHeight = uint64(math.Round(float64(config.Height) / min(ratio, 1)))
+	}
+	if display.Rotation != 0 || display.Mirrored {
+		matrix := display.GetMatrix()
+		video.Projection = &projection{ProjectionPoseRoll: math.Atan2(float64(matrix[2]), float64(matrix[3])) * 180 / math.Pi}
+		if display.Mirrored {
+			video.Projection.ProjectionPoseYaw = 180
+		}
+	}
+	return video
+}
+
+func (w *Writer) listTracks() []trackEntry {
 	config := &w.firstConfig
-	tracks := []elements.TrackEntry{{
+	tracks := []trackEntry{{
 		TrackNumber: videoTrack, TrackUID: videoTrack, TrackType: videoTrack, CodecID: "V_VP8",
-		Video: &elements.Video{PixelWidth: uint64(config.Width), PixelHeight: uint64(config.Height)},
+		Video: describeVideo(config),
 	}}
 	if config.Audio.IsOpus() {
-		tracks = append(tracks, elements.TrackEntry{
+		tracks = append(tracks, trackEntry{
 			TrackNumber: audioTrack, TrackUID: audioTrack, TrackType: audioTrack, CodecID: "A_OPUS",
 			CodecPrivate: w.audio.EncodeOpusHead(), SeekPreRoll: uint64(opusPreRoll),
 			Audio: &elements.Audio{SamplingFrequency: 48_000, Channels: uint64(config.Audio.ChannelCount)},

@@ -64,6 +64,10 @@ func CheckConfig(first, config protocol.StreamConfig) error {
 	if name := codec.FindName(config.Codec); name != codec.VP8 {
 		return protocol.Errorf(protocol.CodeBadRequest, "epoch %d is %s, and WebM is only for VP8; use MP4", config.Epoch, name)
 	}
+	if config.Display != first.Display {
+		return protocol.Errorf(protocol.CodeBadRequest,
+			"epoch %d changes the aspect ratio or the rotation, which a WebM file cannot; export each part with from and to", config.Epoch)
+	}
 	format, err := newAudioFormat(config)
 	if err != nil || format == nil {
 		return err

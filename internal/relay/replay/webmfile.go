@@ -54,6 +54,9 @@ func (e *exchange) serveWebM() error {
 		return err
 	}
 	defer release()
+	if slices.ContainsFunc(view.index.Configs, func(config protocol.StreamConfig) bool { return config.Display != protocol.Display{} }) {
+		name += "-display" // release 1.0.0 omitted it from the header
+	}
 	e.setImmutableHeaders(name + packagingVersion)
 	e.writer.Header().Set("Content-Type", webm.ContentType)
 	e.writer.Header()[protocol.WarningHeader] = file.warnings
