@@ -61,6 +61,9 @@ type Segment struct {
 	// ReorderDelay is how long after End its B-frames are then still presented. Only playlists use the two.
 	EndsRun      bool         `json:"-"`
 	ReorderDelay Microseconds `json:"-"`
+	// ReorderedPause has the start and the end of a pause that playlists remove, if B-frames of
+	// this segment may be decoded before it and presented after it.
+	ReorderedPause [2]Microseconds `json:"-"`
 	// Provisional is true if the encoder of an interrupted match may return and replace the segment.
 	Provisional bool `json:"provisional,omitempty"`
 	// Lost is true if the frames are lost. A request for the segment fails with CodeDataLoss.

@@ -88,7 +88,8 @@ func (p *plan) packageSegment(
 		return nil, err
 	}
 	for index := range samples {
-		samples[index].Timestamp += epoch.shift - form.shift
+		samples[index].Timestamp += epoch.shift
+		form.shiftSample(&samples[index])
 	}
 	earlierCount := len(samples) - int(segment.Last-segment.First) - 1
 	described := isobmff.Segment{

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/media/hls"
+	"tuvalo.example/spectator/internal/media/isobmff"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -17,6 +18,8 @@ type packaging struct {
 	// shift is subtracted from the timestamps. It removes the pauses within a GOP that no segment can hold.
 	// As discontinuities they would reset the players' decoders, which then wait for a keyframe.
 	shift time.Duration
+	// pause is also subtracted from the presentation times from pauseEnd on. See protocol.Segment.ReorderedPause.
+	pause, pauseEnd time.Duration
 	// Players need the same tracks in all segments. isMuted omits the audio of an epoch that has some, and
 	// silenceEpoch gives one that has none a silent track in the format of that other epoch.
 	isMuted      bool
@@ -34,6 +37,9 @@ func (p packaging) formatName(baseName string) string {
 	if p.shift != 0 {
 		name += fmt.Sprintf("-shift%d", p.shift.Microseconds())
 	}
+	if p.pause != 0 {
+		name += fmt.Sprintf("-pause%d", p.pause.Microseconds())
+	}
 	if p.isMuted {
 		name += "-muted"
 	} else if p.silenceEpoch != 0 {
@@ -50,8 +56,16 @@ func (p packaging) formatName(baseName string) string {
 
 // formatInitializationName names the initialization segment after the keyframe from which it is derived.
 func (p packaging) formatInitializationName(segment *protocol.Segment) string {
-	p.shift, p.isFirst, p.isLast = 0, false, false
+	p = packaging{isMuted: p.isMuted, silenceEpoch: p.silenceEpoch}
 	return p.formatName(fmt.Sprintf("%d-%d-init.mp4", segment.Epoch, segment.First))
+}
+
+// shiftSample moves a sample from the match's timeline to that of the playlist.
+func (p packaging) shiftSample(sample *isobmff.Sample) {
+	if sample.Kind.IsVideo() && sample.Timestamp+sample.PresentationOffset >= p.pauseEnd {
+		sample.PresentationOffset -= p.pause
+	}
+	sample.Timestamp -= p.shift
 }
 
 // playlistTracks describes the audio track of a playlist.
@@ -81,6 +95,9 @@ func (t playlistTracks) choosePackaging(previous, segment *protocol.Segment, shi
 	form := packaging{
 		shift: shift, isMuted: config.HasAudio() && t.audioEpoch == 0,
 		isFirst: config.ReorderDepth > 0 && !isContinuous(previous, segment), isLast: segment.EndsRun && t.audioEpoch != 0,
+	}
+	if start, end := segment.ReorderedPause[0], segment.ReorderedPause[1]; start < end {
+		form.pause, form.pauseEnd, form.isLast = (end - start).Duration(), end.Duration(), false
 	}
 	if !config.HasAudio() {
 		form.silenceEpoch = t.audioEpoch

@@ -174,8 +174,27 @@ func (r *runCutter) cutBefore(next uint32, end, nextStart time.Duration) {
 			Start: protocol.ToMicroseconds(r.start + r.epoch.shift), End: protocol.ToMicroseconds(end + r.epoch.shift),
 			Dependent: !r.isKeyframe(r.first), EndsRun: end != nextStart,
 		})
+		if end < nextStart && nextStart != unbounded && r.epoch.Descriptor.Config.ReorderDepth > 0 && !r.isKeyframe(next) {
+			r.markReorderedPause(next, nextStart)
+		}
 	}
 	r.first, r.start = next, nextStart
+}
+
+// markReorderedPause follows the addition of a segment whose GOP continues after a pause, with the frame next at nextStart.
+// With audio, that frame may also have ended the previous segment, which then has all but the last picture before the pause.
+func (r *runCutter) markReorderedPause(next uint32, nextStart time.Duration) {
+	segments := r.index.Segments
+	last := &segments[len(segments)-1]
+	last.ReorderedPause = [2]protocol.Microseconds{last.End, protocol.ToMicroseconds(nextStart + r.epoch.shift)}
+	if !last.Dependent || !r.epoch.Descriptor.Config.HasAudio() {
+		return
+	}
+	// A segment that an earlier frame has ended may be listed already, and must keep its name.
+	if previous := &segments[len(segments)-2]; !previous.EndsRun && next-previous.First <= hls.MaxInterleavedFrameCount &&
+		(last.End-previous.Start).Duration()-isobmff.DefaultFrameDuration <= hls.MaxSegmentDuration {
+		previous.ReorderedPause = last.ReorderedPause
+	}
 }
 
 // splitThrough adds the segments that the limits of frames and duration force, as far as the frames through
