@@ -84,6 +84,8 @@ func Start(config Config) *Cluster {
 			node.AddFlags(slices.Concat([]string{"--relay-fanout", "1"}, config.CoordinatorFlags, storeFlags)...)
 		case "archive":
 			node.AddFlags(storeFlags...)
+		case "ingest": // its encoder uses plain RTMP from another network namespace
+			node.AddFlags("--require-tls=false")
 		}
 		node.createNamespace()
 		node.Start()

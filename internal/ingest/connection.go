@@ -5,11 +5,10 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"os"
-	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -36,6 +35,8 @@ type connection struct {
 	// videoWait is the time spent reading since the latest video message.
 	videoWait time.Duration
 	isStopped atomic.Bool
+	// hasEnded is true once no further packet is read.
+	hasEnded atomic.Bool
 }
 
 // peekedSocket has lost bytes to a read, which Reader yields again.
@@ -63,14 +64,22 @@ func (s *server) serveConnection(ctx context.Context, socket *net.TCPConn) {
 		logger.Debug("RTMP handshake failed", "error", err)
 		return
 	}
+	if !isEncrypted { // before the client has sent its stream key
+		err = s.config.checkPlaintext(s.Security.HasCredentials(), getIP(socket.LocalAddr()), getIP(socket.RemoteAddr()))
+	}
 	var request rtmp.Request
-	if s.config.RequireTLS && !isEncrypted { // before the client has sent its stream key
-		err = protocol.Errorf(protocol.CodeForbidden, "this server requires TLS; use rtmps:// instead of rtmp://")
-	} else if request, err = c.ReadRequest(); err == nil {
+	if err == nil {
+		request, err = c.ReadRequest()
+	}
+	if err == nil {
 		timeout.Stop()
 		err = s.serveStream(ctx, c, request, logger)
 	} else if _, isRefusal := errors.AsType[*protocol.Error](err); !isRefusal {
-		logger.Debug("RTMP client did not publish", "error", err)
+		level := slog.LevelDebug
+		if request.Application != "" { // it has sent connect, so it is an encoder and no health check
+			level = slog.LevelWarn
+		}
+		logger.Log(ctx, level, "RTMP client did not publish", "error", err)
 		return
 	}
 	if err != nil {
@@ -78,6 +87,13 @@ func (s *server) serveConnection(ctx context.Context, socket *net.TCPConn) {
 		logger.Warn("refused an RTMP stream", "error", err)
 		c.sendRefusal(err)
 	}
+}
+
+func getIP(address net.Addr) net.IP {
+	if tcpAddress, isTCP := address.(*net.TCPAddr); isTCP {
+		return tcpAddress.IP
+	}
+	return nil
 }
 
 // openConnection tells RTMP from RTMPS by the first byte.
@@ -106,14 +122,9 @@ func (c *connection) sendRefusal(cause error) {
 // stopReading makes readPackets return at its next tag.
 func (c *connection) stopReading() { c.isStopped.Store(true) }
 
-// readPackets is a container.Demuxer. It turns a panic of a codec's parser into an error of this one stream.
-func (c *connection) readPackets(options container.Options, handle func(container.Packet) error) (err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			options.OnWarning(fmt.Sprintf("panic: %v\n%s", cause, debug.Stack()))
-			err = errors.New("the stream could not be parsed")
-		}
-	}()
+// readPackets is a container.Demuxer.
+func (c *connection) readPackets(options container.Options, handle func(container.Packet) error) error {
+	defer c.hasEnded.Store(true)
 	return container.ReadFLVTags(c.readTag, options, handle)
 }
 

@@ -37,9 +37,21 @@ const (
 // Config holds the ingest node's own flags.
 type Config struct {
 	MaxStreams uint32 `placeholder:"N" help:"Most streams at one time (default: 100 for each core, and at most one for each 32 MiB of memory)."`
-	// RequireTLS is off because many hardware encoders have no RTMPS, and OBS trusts no private authority.
-	// Set it if all encoders can use RTMPS. See journal/decisions/rtmp-ingest.md.
-	RequireTLS bool `name:"require-tls" help:"Refuse RTMP without TLS, which sends the token in clear text. It needs --credentials."`
+	// RequireTLS is nil by default, which admits a token in clear text only where it crosses no network.
+	RequireTLS *bool `name:"require-tls" help:"Refuse RTMP without TLS, which sends the token in clear text. It needs --credentials. By default a node with credentials refuses it from other hosts, and --require-tls=false allows it."`
+}
+
+// checkPlaintext returns an error if an encoder at remote must use TLS to reach the node at local.
+func (c *Config) checkPlaintext(hasCredentials bool, local, remote net.IP) error {
+	const advice = "use rtmps:// instead of rtmp://"
+	switch {
+	case c.RequireTLS != nil && *c.RequireTLS:
+		return protocol.Errorf(protocol.CodeForbidden, "this server requires TLS; %s", advice)
+	case c.RequireTLS == nil && hasCredentials && !remote.IsLoopback() && !remote.Equal(local):
+		return protocol.Errorf(protocol.CodeForbidden,
+			"this server requires TLS from other hosts; %s, or start it with TUVALO_REQUIRE_TLS=false", advice)
+	}
+	return nil
 }
 
 type server struct {
@@ -49,6 +61,7 @@ type server struct {
 	serverTLS, clientTLS *tls.Config
 	pending              admission.ConnectionSet
 	streams              streamSet
+	grants               grantQueue
 	refusals             *prometheus.CounterVec
 }
 
@@ -57,7 +70,7 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) error {
 	s := &server{Runtime: nodeRuntime, config: config, clientTLS: nodeRuntime.Security.PublicClientTLS()}
 	if s.serverTLS = s.Security.PublicServerTLS(); s.serverTLS != nil {
 		s.serverTLS.MinVersion = tls.VersionTLS12 // OBS and ffmpeg have no TLS 1.3 if they were built on Mbed TLS before 3.6
-	} else if config.RequireTLS {
+	} else if config.RequireTLS != nil && *config.RequireTLS {
 		return errors.New("--require-tls requires --credentials")
 	}
 	defaultLimit := min(int(streamsPerCore*utilization.ReadCoreCount()), int(node.GetMemoryBudget(1)/memoryPerStream))

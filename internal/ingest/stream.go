@@ -1,7 +1,9 @@
 package ingest
 
 import (
+	"bytes"
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -25,8 +27,6 @@ const (
 	grantTimeout = 30 * time.Second
 	// saveTimeout is how long the frames of a closed connection may take to be saved. It is below --drain-timeout.
 	saveTimeout = 20 * time.Second
-	// drainDelay lets a node that stops publish the frames that it has received.
-	drainDelay = 2 * time.Second
 	// A backlog of up to maxUnpolledBacklog is saved in the time for which an end request waits. With a longer one,
 	// the node asks every endPollInterval whether the match is ending.
 	maxUnpolledBacklog = time.Second
@@ -52,6 +52,18 @@ func parseStreamKey(request rtmp.Request) (match, token string, err error) {
 	return match, token, err
 }
 
+// isTruncatedToken reports whether token starts as a JWT, and ends before the end of an ES256 signature.
+func isTruncatedToken(token string) bool {
+	const headerPrefix, signatureLength = "eyJ", 86 // in base64url
+	parts := strings.Split(token, ".")
+	return strings.HasPrefix(token, headerPrefix) && (len(parts) < 3 || len(parts[2]) < signatureLength && hasES256Header(parts[0]))
+}
+
+func hasES256Header(encoded string) bool {
+	header, err := base64.RawURLEncoding.DecodeString(encoded)
+	return err == nil && bytes.Contains(header, []byte(`"ES256"`))
+}
+
 // serveStream returns nil if the encoder has stopped, and otherwise what to tell it.
 func (s *server) serveStream(ctx context.Context, c *connection, request rtmp.Request, logger *slog.Logger) error {
 	match, token, err := parseStreamKey(request)
@@ -61,6 +73,9 @@ func (s *server) serveStream(ctx context.Context, c *connection, request rtmp.Re
 	verified, err := s.Security.AuthorizeToken(token, match, auth.ScopePublish)
 	if err == nil {
 		err = s.checkReadiness()
+	} else if isTruncatedToken(token) {
+		err = protocol.Errorf(protocol.CodeUnauthorized, "the token is truncated after %d characters of the stream key; "+
+			"copy all of it, and check the maximum length of the encoder's field", len(request.StreamKey))
 	}
 	if err != nil {
 		return err
@@ -118,7 +133,7 @@ func (s *server) publishStream(
 	defer cancel()
 	defer context.AfterFunc(nodeCtx, func() {
 		_ = c.socket.Close() // the encoder reconnects to another node
-		time.AfterFunc(drainDelay, cancel)
+		time.AfterFunc(saveTimeout, cancel)
 	})()
 	logWarning := func(message string) { logger.Warn("RTMP stream has a problem", "problem", message) }
 	frames, err := source.OpenStream(ctx, "the stream", source.Stream{
@@ -128,12 +143,21 @@ func (s *server) publishStream(
 		return err
 	}
 	defer frames.Close()
+	defer context.AfterFunc(nodeCtx, frames.Flush)()
 	go flushOnEndRequest(ctx, frames, func() error { return clusterClient.CheckPublishable(ctx, status.match) })
+	grantDeadline := time.Now().Add(grantTimeout)
+	releaseTurn := s.grants.waitForTurn(ctx, status.match, func() {
+		if c.hasEnded.Load() {
+			frames.Flush()
+		}
+	})
+	defer releaseTurn()
 	session := &publish.Session{
 		Client: clusterClient, Match: status.match, Source: frames,
-		KeepsOpen: true, GrantTimeout: grantTimeout, SaveTimeout: saveTimeout,
+		KeepsOpen: true, GrantTimeout: max(time.Until(grantDeadline), checkTimeout), SaveTimeout: saveTimeout,
 		Options: client.PublishOptions{GetResendLimit: s.streams.getResendLimit},
 		OnEpoch: func(grant protocol.Grant, config *protocol.StreamConfig) {
+			releaseTurn()
 			logger.Info("RTMP stream started", "epoch", grant.Epoch, "tracks", publish.DescribeTracks(config))
 		},
 		OnFrame: status.recordFrame, OnWarning: logWarning,

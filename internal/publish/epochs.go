@@ -66,14 +66,22 @@ func checkQuorum(ctx context.Context, clusterClient *client.Client, match string
 // requestNextEpoch is Publish for an encoder that has just closed its own epoch. It waits through
 // outages, and until the origins have noticed the closed connection.
 func (s *Session) requestNextEpoch(ctx context.Context, options client.PublishOptions) (*client.Publisher, error) {
-	for closedAt := time.Now(); ; {
-		publisher, err := s.Client.Publish(ctx, s.Match, options)
+	return retryGrant(ctx, func() (*client.Publisher, error) { return s.Client.Publish(ctx, s.Match, options) }, s.OnWarning)
+}
+
+// retryGrant counts TakeoverTimeout from the first refusal, because an outage may have delayed the previous encoder too.
+func retryGrant(ctx context.Context, request func() (*client.Publisher, error), warn func(message string)) (*client.Publisher, error) {
+	var takeoverDeadline time.Time
+	for {
+		publisher, err := request()
 		switch {
 		case err == nil || ctx.Err() != nil:
 			return publisher, err
-		case protocol.AsError(err).Code == protocol.CodeEncoderActive && time.Since(closedAt) < TakeoverTimeout:
+		case protocol.AsError(err).Code == protocol.CodeEncoderActive && takeoverDeadline.IsZero():
+			takeoverDeadline = time.Now().Add(TakeoverTimeout)
+		case protocol.AsError(err).Code == protocol.CodeEncoderActive && time.Now().Before(takeoverDeadline):
 		case protocol.AsError(err).IsRetryable():
-			s.OnWarning("cannot start the next epoch; retrying: " + err.Error())
+			warn("cannot start the next epoch; retrying: " + err.Error())
 		default:
 			return nil, err
 		}

@@ -41,9 +41,9 @@ A refusal has the code `NetStream.Publish.Rejected`. OBS's librtmp logs the desc
 ## Smaller choices
 
 - **A disconnection never ends the match.** OBS says the same goodbye when its operator only changes a setting, and an ended match cannot be published again.
-- **One port for RTMP and RTMPS,** told apart by the first byte. `--require-tls` is off, because many hardware encoders have no RTMPS. It refuses before the client has sent its key.
+- **One port for RTMP and RTMPS,** told apart by the first byte. `--require-tls` is off, because many hardware encoders have no RTMPS. It refuses before the client has sent its key. The default [has since changed](plain-rtmp-default.md).
 - **TLS 1.2 is accepted here.** OBS uses Mbed TLS, which enables TLS 1.3 only from version 3.6.
-- **Acknowledgements are sent only to a client that sets a window.** Data that reaches a closed socket causes a reset, which would discard the end of the stream.
+- **Acknowledgements are sent only to a client that sets a window.** Data that reaches a closed socket causes a reset, which would discard the end of the stream. [HG159](../bugs/hg159-peer-bandwidth.md) later added one every 512 MiB.
 - **Unsaved frames share 40% of the memory.** A publisher may keep 64 MiB, so an archive outage would otherwise take 6.4 GiB for 100 streams, and end their live video.
 
 ## The last frames before an end request

@@ -4,6 +4,7 @@ package rtmp
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"io"
 	"slices"
@@ -33,6 +34,9 @@ const (
 	ownChunkSize = 64 << 10
 	// ownWindowSize is the value that common servers announce.
 	ownWindowSize = 2_500_000
+	// peerBandwidth is what a client may send without an acknowledgement. It is large, because an acknowledgement
+	// that reaches a closed socket causes a reset, which discards the unsent end of the stream.
+	peerBandwidth = 1 << 30
 	// streamID is that of the one stream. gortmplib writes this little-endian field as a big-endian one.
 	streamID, encodedStreamID = 1, 1 << 24
 
@@ -45,7 +49,7 @@ type Conn struct {
 	input  *bytecounter.Reader
 	chunks *chunkReader
 	writer message.Writer
-	// windowSize is how often the client wants an acknowledgement, or 0 if it has not said.
+	// windowSize is how often the client gets an acknowledgement. It may ask for a smaller one.
 	windowSize, acknowledgedSize uint64
 	// milliseconds is the latest tag's timestamp without its wraps, if hasTag.
 	milliseconds int64
@@ -70,7 +74,7 @@ func Accept(socket io.ReadWriter) (*Conn, error) {
 	}{input, counter}, false); err != nil {
 		return nil, err
 	}
-	c := &Conn{input: counter.Reader, chunks: newChunkReader(input, maxCommandSize)}
+	c := &Conn{input: counter.Reader, chunks: newChunkReader(input, maxCommandSize), windowSize: peerBandwidth / 2}
 	c.writer.BW, c.writer.BCW = counter, counter.Writer
 	c.writer.Initialize()
 	return c, nil
@@ -88,9 +92,14 @@ func (c *Conn) ReadRequest() (request Request, err error) {
 		command, arguments := parseCommand(next)
 		switch command.Name {
 		case "connect":
-			parameters, _ := getArgument[amf0.Object](arguments, 0)
+			parameters, isPresent := getArgument[amf0.Object](arguments, 0)
+			if !isPresent {
+				return request, newFormatError("the connect command has no valid AMF0 object")
+			}
 			application, _ := parameters.GetString("app")
 			request.Application, err = strings.Trim(application, "/"), c.answerConnect(command)
+		case "releaseStream", "FCPublish":
+			err = c.answerAnnouncement(command)
 		case "createStream":
 			err = c.writeResult(command, nil, float64(streamID))
 		case "publish":
@@ -114,7 +123,7 @@ func parseCommand(raw rawMessage) (command message.CommandAMF0, arguments amf0.D
 	if len(body) > maxCommandSize {
 		return command, nil
 	}
-	values, _ := amf0.Unmarshal(body)
+	values, _ := amf0.Unmarshal(replaceRareValues(body))
 	transactionID, _ := getArgument[float64](values, 1)
 	command.Name, _ = getArgument[string](values, 0)
 	command.CommandID = int(transactionID)
@@ -131,7 +140,7 @@ func getArgument[T any](values amf0.Data, index int) (value T, isPresent bool) {
 func (c *Conn) answerConnect(command message.CommandAMF0) error {
 	const dynamicLimit = 2
 	for _, setting := range []message.Message{
-		&message.SetWindowAckSize{Value: ownWindowSize}, &message.SetPeerBandwidth{Value: ownWindowSize, Type: dynamicLimit},
+		&message.SetWindowAckSize{Value: ownWindowSize}, &message.SetPeerBandwidth{Value: peerBandwidth, Type: dynamicLimit},
 		&message.SetChunkSize{Value: ownChunkSize},
 	} {
 		if err := c.writer.Write(setting); err != nil {
@@ -141,6 +150,20 @@ func (c *Conn) answerConnect(command message.CommandAMF0) error {
 	properties := amf0.Object{{Key: "fmsVer", Value: "FMS/3,0,1,123"}, {Key: "capabilities", Value: 31.0}}
 	status := newStatus("status", "NetConnection.Connect.Success", "Connection succeeded.")
 	return c.writeResult(command, properties, append(status, amf0.ObjectEntry{Key: "objectEncoding", Value: 0.0}))
+}
+
+// answerAnnouncement answers a command that precedes publish. Some encoders wait for that.
+func (c *Conn) answerAnnouncement(command message.CommandAMF0) (err error) {
+	if command.CommandID != 0 {
+		err = c.writeResult(command, nil, amf0.Undefined{})
+	}
+	if err != nil || command.Name != "FCPublish" {
+		return err
+	}
+	return c.writer.Write(&message.CommandAMF0{
+		ChunkStreamID: commandChunkStreamID, Name: "onFCPublish",
+		Arguments: amf0.Data{nil, newStatus("status", "NetStream.Publish.Start", "Ready for the publish command.")},
+	})
 }
 
 func (c *Conn) writeResult(command message.CommandAMF0, arguments ...any) error {
@@ -204,12 +227,12 @@ func (c *Conn) readMessage() (rawMessage, error) {
 	next, err := c.chunks.readMessage()
 	switch body := next.body; {
 	case next.messageType == message.TypeSetWindowAckSize && len(body) == 4:
-		c.windowSize = uint64(binary.BigEndian.Uint32(body))
+		c.windowSize = uint64(min(cmp.Or(binary.BigEndian.Uint32(body), peerBandwidth), peerBandwidth/2))
 	case next.messageType == message.TypeUserControl && len(body) == 6 &&
 		message.UserControlType(binary.BigEndian.Uint16(body)) == message.UserControlTypePingRequest:
 		_ = c.writer.Write(&message.UserControlPingResponse{ServerTime: binary.BigEndian.Uint32(body[2:])})
 	}
-	if count := c.input.Count(); c.windowSize > 0 && count-c.acknowledgedSize >= c.windowSize {
+	if count := c.input.Count(); count-c.acknowledgedSize >= c.windowSize {
 		c.acknowledgedSize = count
 		_ = c.writer.Write(&message.Acknowledge{Value: uint32(count)})
 	}
