@@ -118,13 +118,13 @@ func (r *reader) hasTimes(p *picture) bool {
 	isOffsetKnown := !r.timeline.HasPendingVideo() || r.isOverdue(r.pending[len(r.pending)-1])
 	if isOverdue := r.isOverdue(p); !p.hasTime && hasDecodeTime && isOffsetKnown && r.reorder.isPredictable(p, isOverdue) {
 		maxLead := float64(maxReorderSeconds)
-		if isOverdue && p.Kind == protocol.Keyframe { // it is decoded after a pause, so it must not overtake the audio
-			maxLead += float64(p.config.ReorderDepth)*p.nominalStep + (r.audioDuration - p.audioDuration).Seconds()
-		} else if isOverdue {
+		if isOverdue {
 			maxLead = cmp.Or(p.input.MaxPause, timeline.DefaultMaxPause)
 		}
 		seconds, isRegular := r.timeline.PredictVideo(p.input, maxLead)
-		p.presentationTime, p.hasTime = convertSeconds(seconds), isRegular
+		// A keyframe after a pause is also decoded after it, and would overtake audio that is delayed until then.
+		isEarly := isOverdue && p.Kind == protocol.Keyframe && r.timeline.IsAheadOfAudio(seconds-float64(p.config.ReorderDepth)*p.nominalStep)
+		p.presentationTime, p.hasTime = convertSeconds(seconds), isRegular && !isEarly
 	}
 	return p.hasTime && hasDecodeTime
 }

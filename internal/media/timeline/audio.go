@@ -166,3 +166,8 @@ func (t *Timeline) isPauseWithAudio(frame *pendingFrame) bool {
 	return t.audio.isStarted && !frame.isRepeat && !current.isBaseChanged && current.step > 0 &&
 		frame.Seconds+t.offset <= t.audio.end+maxAudioOverlap+min(max(-current.audioLead, 0), maxTrackSkew)
 }
+
+// IsAheadOfAudio reports whether the input has audio, and that has yet to come near the output time seconds.
+func (t *Timeline) IsAheadOfAudio(seconds float64) bool {
+	return t.audio.isStarted && seconds > t.audio.end+maxAudioLead
+}
