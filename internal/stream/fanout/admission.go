@@ -4,13 +4,14 @@ import (
 	"cmp"
 	"time"
 
+	"tuvalo.example/spectator/internal/node/utilization"
 	"tuvalo.example/spectator/internal/stream/overload"
 	"tuvalo.example/spectator/internal/stream/ring"
 	"tuvalo.example/spectator/protocol"
 )
 
 const (
-	// Viewers, standbys and replays may use viewerDescriptorShare of RLIMIT_NOFILE, and with handshakes
+	// Viewers, standbys, replays and matches may use viewerDescriptorShare of RLIMIT_NOFILE, and with handshakes
 	// engineDescriptorShare. The rest is for the node's other connections and files.
 	viewerDescriptorShare = 0.85
 	engineDescriptorShare = 0.95
@@ -23,6 +24,12 @@ const (
 	nearlyFullUtilization, nearlyFullJoinDelay = 0.8, 300 * time.Millisecond
 	// rateChangeDivisor keeps changes below 1/16 away from the controller.
 	rateChangeDivisor = 16
+
+	// The keyframes of one match's viewers leave at once, and must do so within maxBurstTime.
+	maxBurstTime = time.Second
+	// A subscriber that would otherwise lose frames may add a match up to failoverRingShare of the ring memory.
+	// Each ring then still covers a failover.
+	failoverRingShare = 2
 
 	bytesPerMegabit = 1000 * ring.BytesPerKilobit
 )
@@ -53,13 +60,56 @@ func (s *session) reserveCapacity(request *protocol.Subscribe) error {
 	if mustFit && stream == nil && !s.engine.HasCapacityForMatch() {
 		return s.engine.Controller.Refuse(overload.Downlink)
 	}
-	return s.engine.Controller.Admit(&s.reservation, class, stream.getByteRate())
+	if stream == nil && !s.engine.hasRingMemoryForMatch(class) {
+		return s.engine.Controller.Refuse(overload.RingMemory)
+	}
+	// A viewer that fails over, or its standby, can precede the first frame of its match on this node.
+	s.isRateAssumed = s.kind == Viewers && class == overload.ResumingViewer
+	return s.engine.Controller.Admit(&s.reservation, class, stream.getPeakRate())
+}
+
+// confirmCapacity refuses a viewer before its first frame if the match, whose rate the node did not know, does not fit.
+func (s *session) confirmCapacity() error {
+	s.isRateAssumed = false
+	s.updateReservation(s.audience.strugglingKbps)
+	return s.engine.Controller.ConfirmAdmission(&s.reservation)
+}
+
+// hasRingMemoryForMatch reports whether a subscriber of class may add a match of the mean rate.
+func (e *Engine) hasRingMemoryForMatch(class overload.Class) bool {
+	share, matchCount := e.getRingShare()
+	share += share / float64(max(matchCount, 1))
+	return share <= 1 || class != overload.NewViewer && share <= failoverRingShare
+}
+
+// getRingShare returns the part of the ring memory that all matches need at their reserved rates.
+func (e *Engine) getRingShare() (share float64, matchCount int) {
+	var byteRate int64
+	for _, stream := range e.listStreams() {
+		if stream != e.standbyStream {
+			byteRate, matchCount = byteRate+stream.getReservedRate(), matchCount+1
+		}
+	}
+	return utilization.GetRatio(float64(byteRate)*ring.Retention.Seconds(), float64(int64(e.config.RingMemoryMiB)<<20)), matchCount
+}
+
+// selectBurstingStream finds the stream whose keyframes exceed its subscribers' reserved rates by the most.
+// Only that one reserves its burst, because the keyframes of different matches seldom coincide.
+func (e *Engine) selectBurstingStream() {
+	var selected *Stream
+	var maxExcessRate int64
+	for _, stream := range e.listStreams() {
+		if excessRate := (stream.getBurstRate() - stream.getReservedRate()) * stream.subscriberCount.Load(); excessRate > maxExcessRate {
+			selected, maxExcessRate = stream, excessRate
+		}
+	}
+	e.burstingStream.Store(selected)
 }
 
 // HasCapacityForMatch reports whether the node would start a match for a subscriber that has another source.
 func (e *Engine) HasCapacityForMatch() bool {
 	e.mutex.Lock()
-	matchCount := len(e.streams) - 1 // without standbyStream
+	matchCount := e.countMatches()
 	e.mutex.Unlock()
 	return e.Controller.HasCapacityForMatch(matchCount)
 }
@@ -74,14 +124,19 @@ func isJoinBacklog(handshakeDelay time.Duration, utilization float64) bool {
 	return handshakeDelay >= maxJoinDelay || handshakeDelay >= nearlyFullJoinDelay && utilization >= nearlyFullUtilization
 }
 
-// updateReservation follows the stream's rate. A struggling viewer needs only its link's.
+// updateReservation follows the stream's rate. A struggling viewer costs only the CPU time for linkKbps,
+// but keeps its share of the uplink, because its link can recover at any time.
 func (s *session) updateReservation(linkKbps int) {
-	byteRate := s.stream.getByteRate()
+	byteRate, peakRate := s.stream.getReservedRate(), s.stream.getPeakRate()
 	byteRate = min(byteRate, cmp.Or(int64(linkKbps)*ring.BytesPerKilobit, byteRate))
-	if byteRate > 0 && max(byteRate-s.reservedRate, s.reservedRate-byteRate) > s.reservedRate/rateChangeDivisor {
-		s.reservedRate = byteRate
-		s.engine.Controller.SetByteRate(&s.reservation, byteRate)
+	if hasRateChanged(s.reservedRate, byteRate) || hasRateChanged(s.reservedPeakRate, peakRate) {
+		s.reservedRate, s.reservedPeakRate = byteRate, peakRate
+		s.engine.Controller.SetRates(&s.reservation, byteRate, peakRate)
 	}
+}
+
+func hasRateChanged(previous, next int64) bool {
+	return next > 0 && max(next-previous, previous-next) > previous/rateChangeDivisor
 }
 
 // hasLapsed reports whether the session has been paused for too long to keep its share of the CPU and the uplink.
@@ -114,7 +169,5 @@ func (e *Engine) countSessions() int {
 
 // countSpareDescriptors returns how many handshakes may be pending.
 func (e *Engine) countSpareDescriptors() int {
-	status := e.Controller.GetStatus()
-	usedCount := status.ViewerCount + status.RelayCount + status.StandbyCount + status.ReplayCount
-	return max(int(engineDescriptorShare*float64(e.descriptorLimit))-usedCount, 1)
+	return max(int(engineDescriptorShare*float64(e.descriptorLimit))-e.Controller.GetStatus().DescriptorCount, 1)
 }

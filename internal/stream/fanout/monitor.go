@@ -40,6 +40,8 @@ func (e *Engine) runMonitor(readCoreCount func() float64) {
 			sample := counters.getSampleSince(&earlier, coreCount, float64(e.pool.activeCount.Load()))
 			e.Controller.UpdateCPU(now, sample)
 			e.expireFrames()
+			e.selectBurstingStream()
+			e.ringShare, _ = e.getRingShare()
 		}
 		status := e.updateController(now, stall)
 		if interval = overload.CPUInterval; status.ViewerCount+status.ReplayCount+status.RelayCount > 0 {
@@ -77,6 +79,7 @@ func (c *cpuCounters) getSampleSince(earlier *cpuCounters, coreCount, loopCount 
 func (e *Engine) updateController(now, stall time.Duration) *overload.Status {
 	e.Controller.Update(now, overload.Sample{
 		RunQueueDelay: e.getQueueDelay(), Stall: stall, UnsentBytes: e.unsentBytes.Load(), Uplink: e.readUplinkCounters(now),
+		RingShare: e.ringShare,
 	})
 	status := new(e.Controller.GetStatus())
 	previous := e.status.Swap(status)

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tuvalo.example/spectator/internal/stream/overload"
 	"tuvalo.example/spectator/internal/stream/ring"
 	"tuvalo.example/spectator/protocol"
 )
@@ -61,7 +62,7 @@ type Stream struct {
 	subscriberCount     atomic.Int64
 	// configuredRate is the latest epoch's bitrate in bytes per second, or 0.
 	configuredRate atomic.Int64
-	// expectedRate applies while there is neither that nor a frame.
+	// expectedRate is the scheduled bitrate, which applies without a configured one.
 	expectedRate atomic.Int64
 
 	audienceMutex sync.Mutex
@@ -88,6 +89,7 @@ func (e *Engine) NewStream(match string, hooks StreamHooks) *Stream {
 	defer e.mutex.Unlock()
 	s.status.Store(&streamStatus{state: protocol.StateConnecting, closed: e.isClosed()})
 	e.streams[s] = struct{}{}
+	e.Controller.SetMatchCount(e.countMatches())
 	e.streamsByMatch.Store(match, s)
 	return s
 }
@@ -98,7 +100,7 @@ func (s *Stream) SetConfig(config protocol.StreamConfig) {
 	s.configuredRate.Store(int64(config.GetTotalBitrateKbps()) * ring.BytesPerKilobit)
 }
 
-// ExpectBitrate sets the rate that subscribers reserve while the stream has not started.
+// ExpectBitrate sets the rate that subscribers reserve while the stream declares none.
 func (s *Stream) ExpectBitrate(kbps int) {
 	s.expectedRate.Store(int64(kbps) * ring.BytesPerKilobit)
 }
@@ -111,6 +113,28 @@ func (s *Stream) getByteRate() int64 {
 	}
 	snapshot := s.ring.Snapshot()
 	return cmp.Or(max(int64(snapshot.ByteRate+snapshot.AudioByteRate), s.configuredRate.Load()), s.expectedRate.Load())
+}
+
+// getReservedRate is getByteRate, but a stream without a configured bitrate reserves at least the scheduled or the default one.
+func (s *Stream) getReservedRate() int64 {
+	byteRate := s.getByteRate()
+	if byteRate == 0 || s.configuredRate.Load() > 0 {
+		return byteRate
+	}
+	return max(byteRate, cmp.Or(s.expectedRate.Load(), overload.DefaultByteRate))
+}
+
+// getBurstRate returns the rate at which one subscriber's keyframe leaves within maxBurstTime.
+func (s *Stream) getBurstRate() int64 {
+	return int64(float64(s.ring.Snapshot().KeyframeBytes) / maxBurstTime.Seconds())
+}
+
+// getPeakRate returns the share of the uplink that a subscriber can come to need, or 0 if it is unknown. s may be nil.
+func (s *Stream) getPeakRate() int64 {
+	if s != nil && s == s.engine.burstingStream.Load() {
+		return max(s.getReservedRate(), s.getBurstRate())
+	}
+	return s.getReservedRate()
 }
 
 // Append copies frame, whose CaptureTime is on the local clock, into the ring. It
@@ -167,6 +191,7 @@ func (s *Stream) Close() {
 	s.engine.mutex.Lock()
 	defer s.engine.mutex.Unlock()
 	delete(s.engine.streams, s)
+	s.engine.Controller.SetMatchCount(s.engine.countMatches())
 	s.engine.streamsByMatch.CompareAndDelete(s.match, s)
 }
 

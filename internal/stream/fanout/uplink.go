@@ -96,7 +96,7 @@ func (s *session) judgeConnection(now time.Duration, state *scheduler.TransportS
 	return s.uplink.connection.AddSample(overload.ConnectionSample{
 		At: now, RoundTrip: state.RoundTrip, MinRoundTrip: state.MinRoundTrip,
 		PendingTime:    time.Duration(state.PendingBytes) * time.Second / time.Duration(max(s.stream.getByteRate(), 1)),
-		DeliveredCount: state.PacketCount - state.LossCount, LossCount: state.LossCount,
+		DeliveredCount: state.PacketCount - state.LossCount, LossCount: state.LossCount + state.LocalDropCount,
 		IsStarting: s.class == classJoining, HasBeenFast: s.uplink.hasBeenFast,
 	})
 }

@@ -53,11 +53,12 @@ const (
 // Resource is something that limits a node's viewers.
 type Resource uint8
 
-// The measured resources, and from Egress on the declared ones.
+// The measured resources, and from Egress on the declared ones. Downlink and RingMemory limit only new matches.
 const (
 	CPU Resource = iota
 	Uplink
 	Downlink
+	RingMemory
 	Egress
 	Memory
 	Descriptors
@@ -67,7 +68,7 @@ const (
 
 // String returns the resource as a metric label.
 func (r Resource) String() string {
-	return [...]string{"cpu", "network", "downlink", "egress", "socket_memory", "file_descriptors", "max_viewers"}[r]
+	return [...]string{"cpu", "network", "downlink", "ring_memory", "egress", "socket_memory", "file_descriptors", "max_viewers"}[r]
 }
 
 // Limits are the declared capacities. Rates are in bytes per second, and 0 is no limit.
@@ -87,7 +88,9 @@ type Sample struct {
 	Stall time.Duration
 	// UnsentBytes wait in subscribers' sockets.
 	UnsentBytes int64
-	Uplink      UplinkCounters
+	// RingShare is the part of the ring memory that the matches reserve.
+	RingShare float64
+	Uplink    UplinkCounters
 }
 
 // Status is the controller's verdict.
@@ -115,6 +118,8 @@ type Status struct {
 	ReplayRate float64
 
 	ViewerCount, RelayCount, StandbyCount, ReplayCount int
+	// DescriptorCount is what they and the matches hold.
+	DescriptorCount int
 	// These count events since the start. RevocationCount covers standbys.
 	OverloadCount, RevocationCount, MoveRequestCount uint64
 	RefusalCounts                                    [ResourceCount]uint64
@@ -145,6 +150,7 @@ type Controller struct {
 	uplink      uplinkModel
 	downlink    downlinkModel
 	unsentBytes int64
+	ringShare   float64
 
 	// The state is Overloaded, because of the resource overloaded, until recoveredAt.
 	overloaded                     Resource
@@ -164,7 +170,7 @@ func (c *Controller) Update(now time.Duration, sample Sample) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.supply.addStall(now-c.now, sample.Stall)
-	c.now, c.unsentBytes = now, sample.UnsentBytes
+	c.now, c.unsentBytes, c.ringShare = now, sample.UnsentBytes, sample.RingShare
 	c.cpu.delay.AddSample(sample.RunQueueDelay)
 	if c.isCPULate() { // the bursts that follow overflow viewers' own queues, and the backlog is not the uplink's
 		c.uplink.lossPeriod, c.uplink.backlogBytes, c.uplink.suspicion.windowCount = nil, 0, 0
@@ -205,7 +211,7 @@ func (c *Controller) ShedOverdue(r *Reservation) {
 // the limit stays, and no earlier viewer is revoked instead.
 func (c *Controller) relieveUplink() {
 	load := c.sumSubscribers()
-	getUtilization := func() float64 { return c.getUtilizations(load)[Uplink] }
+	getUtilization := func() float64 { return utilization.GetRatio(float64(load.byteRate)*headroom, c.getUplinkRate()) }
 	mayShed := c.now >= c.nextShedTime && getUtilization() > failoverLimit
 	mustShed := mayShed && getUtilization() > headroom
 	if mustShed || c.isOverloaded() {
@@ -230,11 +236,12 @@ func (c *Controller) relieveUplink() {
 func (c *Controller) getUtilizations(load demand) [ResourceCount]float64 {
 	return [ResourceCount]float64{
 		CPU:         utilization.GetRatio(c.cpu.getCoreCount(load), c.supply.getAvailableCoreCount()),
-		Uplink:      utilization.GetRatio(float64(load.byteRate)*headroom, c.getUplinkRate()),
+		Uplink:      utilization.GetRatio(float64(load.peakRate)*headroom, c.getUplinkRate()),
 		Downlink:    float64(c.downlink.baseOnlyPercent) / 100,
-		Egress:      utilization.GetRatio(load.byteRate, c.limits.EgressRate),
+		RingMemory:  min(c.ringShare, 1),
+		Egress:      utilization.GetRatio(load.peakRate, c.limits.EgressRate),
 		Memory:      utilization.GetRatio(c.unsentBytes+load.memoryBytes, c.limits.MemoryBytes),
-		Descriptors: utilization.GetRatio(load.descriptorCount, c.limits.DescriptorCount),
+		Descriptors: utilization.GetRatio(load.descriptorCount+c.matchCount*matchDescriptorCount, c.limits.DescriptorCount),
 		Viewers:     utilization.GetRatio(load.viewerCount, c.limits.ViewerCount),
 	}
 }
@@ -269,7 +276,8 @@ func (c *Controller) GetStatus() Status {
 		SuspectsUplink: c.uplink.isSuspect(), UplinkRate: c.getUplinkRate(), ReplayRate: c.getReplayRate(),
 		ViewerCount: int(load.viewerCount), RelayCount: c.relays.members.Len(), StandbyCount: int(c.standbyCount),
 		ReplayCount: int(c.replays.total.descriptorCount), MoveRequestCount: c.moveRequestCount,
-		OverloadCount: c.overloadCount, RevocationCount: c.revocationCount, RefusalCounts: c.refusalCounts,
+		DescriptorCount: int(load.descriptorCount + c.standbyCount + c.replays.total.descriptorCount + c.matchCount*matchDescriptorCount),
+		OverloadCount:   c.overloadCount, RevocationCount: c.revocationCount, RefusalCounts: c.refusalCounts,
 	}
 	if c.isOverloaded() {
 		status.State = Overloaded

@@ -11,7 +11,8 @@ import (
 type demand struct {
 	// sessionCount counts the subscribers that get frames, which a paused one does not.
 	viewerCount, sessionCount, descriptorCount int64
-	byteRate, memoryBytes                      int64
+	// byteRate is what is sent now, and costs CPU time. peakRate is what can come to be needed of the uplink.
+	byteRate, peakRate, memoryBytes int64
 }
 
 func (d demand) add(other demand, sign int64) demand {
@@ -20,6 +21,7 @@ func (d demand) add(other demand, sign int64) demand {
 		sessionCount:    d.sessionCount + sign*other.sessionCount,
 		descriptorCount: d.descriptorCount + sign*other.descriptorCount,
 		byteRate:        d.byteRate + sign*other.byteRate,
+		peakRate:        d.peakRate + sign*other.peakRate,
 		memoryBytes:     d.memoryBytes + sign*other.memoryBytes,
 	}
 }
@@ -27,7 +29,7 @@ func (d demand) add(other demand, sign int64) demand {
 // addViewer omits the rate of a first viewer, so that no limit of the rate keeps a node empty.
 func (d demand) addViewer(viewer demand) demand {
 	if d.byteRate == 0 {
-		viewer.byteRate = 0
+		viewer.byteRate, viewer.peakRate = 0, 0
 	}
 	return d.add(viewer, 1)
 }
@@ -45,6 +47,8 @@ type Reservation struct {
 	demand  demand
 	account *account
 	element *list.Element
+	// grantedRate is the peakRate for which the holder was admitted, or for which its standby was kept.
+	grantedRate int64
 	// probationEnd is 0 unless the holder is a NewViewer.
 	probationEnd time.Duration
 }
@@ -86,6 +90,8 @@ type ledger struct {
 	// standbys has an account for each relay that a standby has named.
 	standbys     []*account
 	standbyCount int64
+	// matchCount matches hold matchDescriptorCount descriptors each.
+	matchCount int64
 }
 
 func (l *ledger) sumSubscribers() demand { return l.viewers.total.add(l.relays.total, 1) }

@@ -13,6 +13,8 @@ const (
 	rateRipple = 1.04
 	// Child relays may use relayDescriptorRatio times Limits.DescriptorCount.
 	relayDescriptorRatio = 1.06
+	// A match has connections to its two origins, or to a parent and its replacement.
+	matchDescriptorCount = 2
 	// A replay request holds replayRequestMemory in its socket and its write buffer.
 	replayRequestMemory = 192 << 10
 )
@@ -37,7 +39,9 @@ func (c *Controller) Admit(r *Reservation, class Class, byteRate int64) error {
 	defer c.mutex.Unlock()
 	target, needed, load := &c.viewers, c.getViewerDemand(byteRate), c.sumSubscribers()
 	resource, isFull := c.findRefusal(class, load, needed)
+	grantedRate := needed.peakRate
 	if r.account != nil && r.account.isStandby {
+		grantedRate = r.demand.peakRate
 		resource, isFull = CPU, c.lacksCPUForFailover(load.addViewer(needed))
 	}
 	if isFull {
@@ -49,9 +53,29 @@ func (c *Controller) Admit(r *Reservation, class Class, byteRate int64) error {
 	if r.probationEnd = 0; class == NewViewer {
 		r.probationEnd = c.now + probationTime
 	}
+	r.grantedRate = grantedRate
 	c.insert(r, target, needed)
 	c.reclaimCapacity()
 	return nil
+}
+
+// ConfirmAdmission precedes the first frame of a viewer, whose rate may have been unknown at its admission. It returns
+// a CodeOverloaded error, and releases r, if the true rate is higher and exceeds what the uplink has for a failover.
+func (c *Controller) ConfirmAdmission(r *Reservation) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	load := c.sumSubscribers()
+	if r.account == nil || float64(r.demand.peakRate) <= rateRipple*float64(r.grantedRate) || load.peakRate == r.demand.peakRate {
+		return nil
+	}
+	utilizations, resource := c.getUtilizations(load), Egress
+	if utilizations[Uplink] > failoverLimit {
+		resource = Uplink
+	} else if utilizations[Egress] <= rateRipple {
+		return nil
+	}
+	c.remove(r)
+	return c.refuse(resource)
 }
 
 // findRefusal returns the resource that has no capacity for a subscriber of class beside load.
@@ -85,8 +109,12 @@ func (c *Controller) limitsStandbys(resource Resource) bool {
 
 func (c *Controller) getViewerDemand(byteRate int64) demand {
 	load := c.sumSubscribers()
-	byteRate = cmp.Or(byteRate, load.byteRate/max(load.sessionCount, 1), DefaultByteRate)
-	return demand{viewerCount: 1, sessionCount: 1, descriptorCount: 1, byteRate: byteRate}
+	sessionCount := max(load.sessionCount, 1)
+	return demand{
+		viewerCount: 1, sessionCount: 1, descriptorCount: 1,
+		byteRate: cmp.Or(byteRate, load.byteRate/sessionCount, DefaultByteRate),
+		peakRate: cmp.Or(byteRate, load.peakRate/sessionCount, DefaultByteRate),
+	}
 }
 
 // ReserveStandby is Admit for the standby of a viewer of relay. It succeeds if all standbys that name relay would
@@ -134,14 +162,24 @@ func (c *Controller) CountStandbys() map[string]int {
 }
 
 // SetByteRate changes the rate of a subscriber or a standby. With 0, it needs neither CPU nor uplink.
-func (c *Controller) SetByteRate(r *Reservation, byteRate int64) {
+func (c *Controller) SetByteRate(r *Reservation, byteRate int64) { c.SetRates(r, byteRate, byteRate) }
+
+// SetRates is SetByteRate for a holder that now gets byteRate, but can come to need peakRate without another admission.
+func (c *Controller) SetRates(r *Reservation, byteRate, peakRate int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if r.account != nil {
 		previous := r.demand
-		r.demand.byteRate, r.demand.sessionCount = byteRate, min(byteRate, 1)
+		r.demand.byteRate, r.demand.peakRate, r.demand.sessionCount = byteRate, peakRate, min(byteRate, 1)
 		r.account.total = r.account.total.add(previous, -1).add(r.demand, 1)
 	}
+}
+
+// SetMatchCount sets the number of matches whose upstream connections need descriptors.
+func (c *Controller) SetMatchCount(matchCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.matchCount = int64(matchCount)
 }
 
 // Release returns r's capacity, if it holds any.
@@ -197,7 +235,7 @@ func (c *Controller) reclaimCapacity() {
 	for _, standbys := range c.standbys {
 		for newest := standbys.getNewest(); newest != nil; newest = standbys.getNewest() {
 			others := c.sumAfterFailure(standbys).add(newest.demand, -1)
-			others.byteRate = int64(float64(others.byteRate) / rateRipple)
+			others.byteRate, others.peakRate = int64(float64(others.byteRate)/rateRipple), int64(float64(others.peakRate)/rateRipple)
 			resource, isLacking := c.findLack(others, newest.demand, failoverLimit)
 			if (!isLacking || !c.limitsStandbys(resource)) && !c.isOverloaded() {
 				break

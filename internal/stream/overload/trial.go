@@ -52,7 +52,7 @@ func (m *uplinkModel) probeLimit(counters UplinkCounters, load demand) {
 	t.stepStart, t.nextStepTime = counters, counters.At+trialStepInterval
 	byteRate, limit := float64(load.byteRate), m.capacity.get(counters.At)
 	// One more viewer must fit, however few there are.
-	nextLimit := headroom * byteRate * (trialStepRatio + 1/float64(max(load.sessionCount, 1)))
+	nextLimit := headroom * float64(load.peakRate) * (trialStepRatio + 1/float64(max(load.sessionCount, 1)))
 	switch {
 	case sentRate < minTrialSentShare*byteRate:
 	case min(sentRate, byteRate) > refutingRateRatio*t.measuredRate:

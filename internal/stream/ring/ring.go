@@ -47,6 +47,8 @@ type Snapshot struct {
 	// KeyframeIndex is its index, or -1 if there was none.
 	Keyframe      protocol.FrameHeader
 	KeyframeIndex int64
+	// KeyframeBytes is the MessageBytes of the largest recent keyframe.
+	KeyframeBytes int
 	// ByteRate is the stream's recent mean in message bytes per second.
 	ByteRate float64
 	// FrameInterval is the recent mean time between two frames' timestamps, or 0 before the second frame.
@@ -165,6 +167,7 @@ func (r *Ring) recordVideoFrame(next *Snapshot, frame *Frame, payloadSize int) {
 	r.statistics.updateSnapshot(next, frame)
 	if frame.Kind == protocol.Keyframe {
 		next.Keyframe, next.KeyframeIndex = frame.FrameHeader, next.EndIndex()
+		next.KeyframeBytes = max(frame.MessageBytes, next.KeyframeBytes*7/8)
 	}
 }
 

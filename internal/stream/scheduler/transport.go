@@ -63,6 +63,8 @@ type TransportState struct {
 	WindowBytes int
 	// PacketCount counts the transmissions that were delivered or lost, and LossCount the lost ones. They may wrap around.
 	PacketCount, LossCount uint32
+	// LocalDropCount counts the packets that the sender's own queue has refused. TCP counts no loss for them.
+	LocalDropCount uint32
 	// RoundTrip is the smoothed one.
 	RoundTrip, MinRoundTrip time.Duration
 }

@@ -85,7 +85,11 @@ func (s *Socket) limitPacingRate(byteRate float64, burstTime time.Duration) {
 func (s *Socket) ReadTransportState(now time.Duration) (scheduler.TransportState, error) {
 	err := s.updateTCPState(now)
 	state := s.tcp.TransportState
-	if err == nil && state.PendingBytes > 0 && s.tcp.countedBytes != s.countOutputBytes() {
+	droppedBytes := s.tcp.countedBytes - s.countOutputBytes()
+	if err == nil && droppedBytes > 0 {
+		state.LocalDropCount = uint32(droppedBytes / int64(s.tcp.segmentSize))
+	}
+	if err == nil && state.PendingBytes > 0 && droppedBytes != 0 {
 		var queuedBytes int
 		queuedBytes, err = rawsocket.GetQueueLength(s.descriptor, unix.SIOCOUTQ)
 		state.PendingBytes = min(state.PendingBytes, queuedBytes)
