@@ -34,7 +34,7 @@ func (x *index) writeCheckpoint(frozen *table) error {
 		deletedBytes[id] = 0
 	}
 	for match, state := range frozen.matches {
-		err := writeJSON(batch, newMatchKey(prefixSummary, match), &state.summary, nil)
+		err := errors.Join(writeJSON(batch, newMatchKey(prefixSummary, match), &state.summary, nil), x.writeMarkers(batch, match, state, deletedBytes))
 		if state.summary.Deleted {
 			err = errors.Join(err, x.deleteLocations(batch, match, state, deletedBytes))
 		} else {
@@ -53,6 +53,9 @@ func (x *index) writeCheckpoint(frozen *table) error {
 		var old segmentUsage
 		err := x.readJSON(newSegmentKey(id), &old)
 		usage := segmentUsage{max(old.Size, frozen.segmentSizes[id]), old.DeletedBytes + deleted}
+		if err == nil && usage.Size == 0 && deleted > 0 { // the extent of a marker outlasts its segment
+			continue
+		}
 		if err := errors.Join(err, writeJSON(batch, newSegmentKey(id), usage, nil)); err != nil {
 			return err
 		}

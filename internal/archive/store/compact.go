@@ -220,6 +220,7 @@ func (s *Store) relocateRecords(
 	blocks = blockSet{}
 	copier, getSummary := Copier{store: s, operation: operationRelocate}, s.newSummaryCache()
 	newest, hasFrames := map[matchBlock]*blockLocations{}, false
+	hasMergedRecord := map[cluster.MatchKey]bool{}
 	relocateRecord := func(found record.Record) error {
 		block := matchBlock{found.Match, location{FrameID: found.FrameID, segment: segment.id}.getBlockID()}
 		blocks[block] = struct{}{}
@@ -235,6 +236,12 @@ func (s *Store) relocateRecords(
 			if err != nil || newest[block][found.Sequence%blockFrameCount].segment > segment.id {
 				return err
 			}
+		}
+		if isLargeMatchRecord(&found) && summary.Record != nil && summary.Record.Key() == found.Match && summary.Contains(&found) {
+			if hasMergedRecord[found.Match] {
+				return nil
+			}
+			found, hasMergedRecord[found.Match] = record.NewMatch(summary.Record), true
 		}
 		found.Payload = slices.Clone(found.Payload)
 		return copier.Add(ctx, &found)

@@ -22,22 +22,24 @@ import (
 
 // The first byte of an index key. Integers are big-endian, and a match key ends with a zero byte.
 const (
-	prefixBatch      = 'b' // number u64 -> nothing
-	prefixCheckpoint = 'c' // -> checkpoint
-	prefixTombstone  = 'd' // match -> nothing
-	prefixFrames     = 'f' // match, epoch u32, block u32, segment u32, offset u32 -> (sequence, offset u32, optional size u8, size u24)...
-	prefixShardSum   = 'g' // shard u16 -> shardSum
-	prefixChecksums  = 'h' // match, epoch u32, block u32 -> (sequence, content checksum u32)...
-	prefixIdentity   = 'i' // -> identity
-	prefixKeyframe   = 'k' // match, epoch u32, timestamp u64 -> sequence u32, indexed_at i64 (optional)
-	prefixSummary    = 'm' // match -> record.Summary
-	prefixSamples    = 'p' // match, epoch u32, block u32 -> record.SampleList
-	prefixScrub      = 'r' // -> scrubProgress
-	prefixSegment    = 's' // segment u32 -> segmentUsage
-	prefixTrust      = 't' // match -> legacyTrust
-	prefixPending    = 'u' // as prefixCopy, for the pending ones
-	prefixCopy       = 'v' // shard u16, match without its zero byte -> fingerprint u64, frame bytes u64, pending u8
-	prefixInventory  = 'w' // -> inventoryProgress
+	prefixBatch       = 'b' // number u64 -> nothing
+	prefixCheckpoint  = 'c' // -> checkpoint
+	prefixTombstone   = 'd' // match -> nothing
+	prefixMarkers     = 'e' // match -> (segment, size u32)...
+	prefixFrames      = 'f' // match, epoch u32, block u32, segment u32, offset u32 -> (sequence, offset u32, optional size u8, size u24)...
+	prefixShardSum    = 'g' // shard u16 -> shardSum
+	prefixChecksums   = 'h' // match, epoch u32, block u32 -> (sequence, content checksum u32)...
+	prefixIdentity    = 'i' // -> identity
+	prefixKeyframe    = 'k' // match, epoch u32, timestamp u64 -> sequence u32, indexed_at i64 (optional)
+	prefixLargeRecord = 'l' // match -> extent
+	prefixSummary     = 'm' // match -> record.Summary
+	prefixSamples     = 'p' // match, epoch u32, block u32 -> record.SampleList
+	prefixScrub       = 'r' // -> scrubProgress
+	prefixSegment     = 's' // segment u32 -> segmentUsage
+	prefixTrust       = 't' // match -> legacyTrust
+	prefixPending     = 'u' // as prefixCopy, for the pending ones
+	prefixCopy        = 'v' // shard u16, match without its zero byte -> fingerprint u64, frame bytes u64, pending u8
+	prefixInventory   = 'w' // -> inventoryProgress
 )
 
 const (
@@ -68,7 +70,7 @@ type checkpoint struct {
 	BatchCount uint64 `json:"batch_count,omitempty"`
 }
 
-// segmentUsage counts the bytes of a segment and of its deleted frames.
+// segmentUsage counts the bytes of a segment and of its deleted records.
 type segmentUsage struct {
 	Size         int64 `json:"size"`
 	DeletedBytes int64 `json:"deleted_bytes"`

@@ -39,6 +39,8 @@ type matchState struct {
 	keyframes []keyframe
 	samples   map[sampleBlock]record.SampleList
 	checksums map[sampleBlock][]byte
+	// largeRecords holds the records with isLargeMatchRecord, in order, and markers the others that are no frames.
+	markers, largeRecords []extent
 	// replacedFrames may have obsolete keyframes in the index.
 	replacedFrames []protocol.FrameID
 	// copyState is what the inventory counts. wasPending is its IsPending before this table.
@@ -121,6 +123,7 @@ func (s *Store) indexRecord(durable *record.Record, start position, writtenAt ti
 		active.frameBytes += separatorSize + size
 	}
 	if state.summary.Add(durable); durable.Type != record.TypeFrame {
+		state.addMarker(durable, segment)
 		s.releaseLedgerMemory(durable.Match, &state.summary)
 	}
 	active.segmentSizes[segment], active.end = offset+size, position{segment, offset + size}
