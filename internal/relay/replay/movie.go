@@ -78,7 +78,8 @@ func (l *listing) hasOpenGap() bool {
 		if segment.Epoch != previous.Epoch {
 			previous = protocol.FrameID{Epoch: segment.Epoch}
 		}
-		if segment.First != previous.Sequence+1 {
+		isFinal := len(l.plan.unconfirmed) == 0 && l.plan.isFinalThrough(segment.Epoch, segment.First-1)
+		if segment.First != previous.Sequence+1 && !isFinal {
 			return true
 		}
 		previous.Sequence = segment.Last
