@@ -10,6 +10,7 @@ import (
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/media/hls"
 	"tuvalo.example/spectator/internal/media/isobmff"
+	"tuvalo.example/spectator/internal/node/panics"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -36,12 +37,18 @@ func (s *server) measureBitrates(ctx context.Context, match cluster.MatchKey) (v
 		if err != nil {
 			return variant, err
 		}
+		// Each call of ListPayloadSizes visits all recent frames, so one covers many short runs.
+		var listed record.Range
+		var sizes []int
 		for _, run := range epoch.Frames {
-			sizes, err := s.store.ListPayloadSizes(match, epoch.Epoch, run)
-			if err != nil {
-				return variant, err
+			if sizes == nil || run.Last > listed.Last {
+				listed = record.Range{First: run.First, Last: max(run.Last, run.First+min(nodeapi.MaxSampleCount, epoch.Frames.GetLast()-run.First))}
+				if sizes, err = s.store.ListPayloadSizes(match, epoch.Epoch, listed); err != nil {
+					return variant, err
+				}
 			}
-			segments = append(segments, measureSegments(&epoch, record.SelectKeyframes(keyframes, run), run, sizes)...)
+			runSizes := sizes[run.First-listed.First : run.Last-listed.First+1]
+			segments = append(segments, measureSegments(&epoch, record.SelectKeyframes(keyframes, run), run, runSizes)...)
 		}
 	}
 	variant.Peak, variant.Average = hls.MeasureBitrates(segments)
@@ -64,7 +71,8 @@ func (s *server) listFormats(
 			return nil
 		}
 		sequences := record.RangeSet{{First: id.Sequence, Last: id.Sequence}}
-		if err := s.store.ReadFrames(ctx, match, id.Epoch, sequences, addFormat); err != nil {
+		// An upload calls this outside an HTTP handler.
+		if err := panics.ConvertToError(func() error { return s.store.ReadFrames(ctx, match, id.Epoch, sequences, addFormat) }); err != nil {
 			return nil, err
 		}
 	}

@@ -136,7 +136,9 @@ func (l *Library) loadReader(ctx context.Context, key cluster.MatchKey) (*Reader
 	encoded, err := r.readCompressed(ctx, stored.IndexOffset, stored.Size-trailerSize-stored.IndexOffset, maxIndexSize)
 	if err != nil {
 		return nil, err
-	} else if err := json.Unmarshal(encoded, &r.index); err != nil || r.index.Version != formatVersion {
+	} else if err := json.Unmarshal(encoded, &r.index); err != nil && r.index.Version <= formatVersion {
+		return nil, fmt.Errorf("decode the index of %q: %w", r.name, err)
+	} else if r.index.Version != formatVersion {
 		return nil, fmt.Errorf("the index of %q has version %d; this release reads version %d", r.name, r.index.Version, formatVersion)
 	}
 	r.memorySize = len(encoded) + r.index.Summary.EstimateSize()

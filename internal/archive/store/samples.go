@@ -11,6 +11,7 @@ import (
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/media/codec"
 	"tuvalo.example/spectator/internal/media/isobmff"
+	"tuvalo.example/spectator/internal/node/panics"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -27,8 +28,17 @@ func (m *matchState) addSample(frame *protocol.Frame) {
 		m.samples = map[sampleBlock]record.SampleList{}
 	}
 	id := sampleBlock{frame.Epoch, frame.Sequence / blockFrameCount}
-	sample := isobmff.DescribeSample(codec.FindName(descriptor.Config.Codec), frame)
-	m.samples[id] = m.samples[id].Add(frame.Sequence, sample)
+	if sample, err := describeSample(descriptor, frame); err == nil { // or else ListSamples reports the error
+		m.samples[id] = m.samples[id].Add(frame.Sequence, sample)
+	}
+}
+
+func describeSample(descriptor *record.Descriptor, frame *protocol.Frame) (sample isobmff.Sample, err error) {
+	err = panics.ConvertToError(func() error {
+		sample = isobmff.DescribeSample(codec.FindName(descriptor.Config.Codec), frame)
+		return nil
+	})
+	return sample, err
 }
 
 // writeSamples relies on Pebble's default merge operator, which concatenates the values of a key.
@@ -86,7 +96,9 @@ func (s *Store) ListSamples(
 				return nil, err
 			}
 			stored, _ := record.Parse(reader.buffer) // readFrame has verified it
-			sample = isobmff.DescribeSample(codec.FindName(held.Descriptor.Config.Codec), &stored.Frame)
+			if sample, err = describeSample(held.Descriptor, &stored.Frame); err != nil {
+				return nil, err
+			}
 		}
 		list = list.Add(sequence, sample)
 	}

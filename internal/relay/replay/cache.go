@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/node/panics"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -55,7 +56,11 @@ func acquireCached[V cacheValue](
 	entry, isNew := c.acquireEntry(key)
 	if isNew {
 		go func() {
-			value, err := load()
+			var value V
+			err := panics.ConvertToError(func() (err error) {
+				value, err = load()
+				return err
+			})
 			c.finishLoad(entry, value, err)
 			c.releaseEntry(entry)
 			close(entry.loaded)

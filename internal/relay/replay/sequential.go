@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 	"sync"
+
+	"tuvalo.example/spectator/internal/node/panics"
 )
 
 // sequentialReader is the io.ReaderAt of a file that can only be written, from any offset on.
@@ -23,7 +25,9 @@ func (r *sequentialReader) ReadAt(buffer []byte, offset int64) (count int, err e
 		var output *io.PipeWriter
 		r.pipe, output = io.Pipe()
 		r.ctx, r.cancel = context.WithCancel(r.ctx)
-		r.group.Go(func() { output.CloseWithError(r.writeFrom(r.ctx, output, offset)) })
+		r.group.Go(func() {
+			output.CloseWithError(panics.ConvertToError(func() error { return r.writeFrom(r.ctx, output, offset) }))
+		})
 	}
 	count, r.err = io.ReadFull(r.pipe, buffer)
 	return count, r.err
