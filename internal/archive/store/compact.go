@@ -237,7 +237,7 @@ func (s *Store) relocateRecords(
 				return err
 			}
 		}
-		if isLargeMatchRecord(&found) && summary.Record != nil && summary.Record.Key() == found.Match && summary.Contains(&found) {
+		if isReplacedByMerge(&found, summary) {
 			if hasMergedRecord[found.Match] {
 				return nil
 			}

@@ -20,6 +20,11 @@ func isLargeMatchRecord(candidate *record.Record) bool {
 	return candidate.Type == record.TypeMatch && candidate.Size() > largeRecordSize
 }
 
+// isReplacedByMerge reports whether compaction may write held.Record in place of candidate.
+func isReplacedByMerge(candidate *record.Record, held *record.Summary) bool {
+	return isLargeMatchRecord(candidate) && held.Record != nil && held.Record.Key() == candidate.Match && held.Contains(candidate)
+}
+
 // extent is a number of bytes in one segment.
 type extent struct {
 	Segment uint32 `json:"segment"`
