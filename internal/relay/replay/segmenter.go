@@ -28,7 +28,7 @@ type segmenter struct {
 	*plan
 	frames frameIndex
 	index  protocol.RecordingIndex
-	// isOver is true if the last epoch is cut as if no encoder could add to it.
+	// isOver is true if the last epoch with frames is cut as if no encoder could add to it.
 	isOver         bool
 	lastTimestamps map[string]time.Duration
 }
@@ -49,7 +49,7 @@ func cutSegments(p *plan, frames frameIndex, isOver bool, lastTimestamps map[str
 			epoch, planned = &planned[0], planned[1:]
 			s.index.Configs = append(s.index.Configs, epoch.Descriptor.Config)
 		}
-		isSettled = s.cutEpoch(epoch)
+		isSettled = s.cutEpoch(epoch, len(planned) == 0)
 	}
 	s.index.Complete, s.index.Backfilling = isSettled, s.index.Backfilling || len(planned) > 0
 	if !isSettled && p.quorumError != nil {
@@ -58,9 +58,9 @@ func cutSegments(p *plan, frames frameIndex, isOver bool, lastTimestamps map[str
 	return s.index
 }
 
-// cutEpoch returns true if nothing can be added to epoch.
-func (s *segmenter) cutEpoch(epoch *plannedEpoch) (isSettled bool) {
-	isSettled = s.isFinalThrough(epoch.Epoch, protocol.MaxSequence) || s.isOver && epoch.Epoch == s.lastEpoch && s.quorumError == nil
+// cutEpoch returns true if nothing can be added to epoch. isLast says that no later one has a frame.
+func (s *segmenter) cutEpoch(epoch *plannedEpoch, isLast bool) (isSettled bool) {
+	isSettled = s.isFinalThrough(epoch.Epoch, protocol.MaxSequence) || s.isOver && isLast && s.quorumError == nil
 	keyframes, expected := s.frames.listKeyframes(&epoch.EpochSummary), uint32(1)
 	// isGapFinal judges the absent frames from first until next. An encoder does not resend those that are lost.
 	isGapFinal := func(first, next uint32) bool {
