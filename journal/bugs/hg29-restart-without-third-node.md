@@ -32,5 +32,8 @@ An independent model tester showed the same with one node down and one clean res
 **Fixed if the node was down before the ledger began.** Such a ledger has two voters, so each has every saved frame. One of them now proves an absence, once a successor is known and
 another node has answered. The model shows that the last ledger cannot use this rule (`one-voter-of-last-ledger`). `TestOneOfTwoVotersProvesAFencedLedger` failed without the fix, and the tester's script now gets all 240 frames.
 
-**Open with three voters.** The restarted node may be on a snapshot, and a frame may have been saved by it and the absent node. A final log end, reported at a clean stop, could rule that out, and was not built.
-Continuing the replay past the unproven tail was rejected: a client that resumes after the error would start behind that tail, and report success.
+**Fixed for a clean stop.** A process adds its ID to the index after its last checkpoint. A disk that names it has all its votes, even if that disk is a snapshot, so the two histories differ.
+The next process answers for such a voter under the same conditions (`stopped-voter-of-last-ledger` shows that they are needed). The first idea was a final log end at the coordinators, which a stop during their outage would lack.
+`TestCleanRestartNeedsNoThirdNode` failed without the fix, and `TestSnapshotFromBeforeACleanStopProvesNoAbsence` has the other history. The tester's script now gets all 240 frames. The cost is one write of the index at each stop.
+
+**Open after a crash or a power loss,** and after the stop of an earlier release. Continuing the replay past the unproven tail was rejected: a client that resumes after the error would start behind that tail, and report success.

@@ -121,6 +121,8 @@ type Replica struct {
 	Disk    string `json:"disk,omitempty"`
 	// IsStarting is true, and Process and Disk are empty, until the node knows whether its disk has lost records.
 	IsStarting bool `json:"starting,omitempty"`
+	// StoppedVoters are earlier processes that vote in open ledgers and have stopped cleanly. The disk has all their votes.
+	StoppedVoters []string `json:"stopped_voters,omitempty"`
 	// HasLegacyVotes says that the disk holds every vote that the node cast on the match in segment formats 1 and 2.
 	HasLegacyVotes bool `json:"has_legacy_votes,omitempty"`
 	// IsManifestOnly says that only Summary.Manifest shows HasLegacyVotes, which is then wrong if the match has continued.

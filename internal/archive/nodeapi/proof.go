@@ -47,6 +47,7 @@ type ledgerAnswers struct {
 }
 
 func countAnswers(match *cluster.MatchRecord, ledger cluster.Ledger, replicas []Replica) (answers ledgerAnswers) {
+	stoppedVoterCount := 0
 	for _, member := range ledger.Members {
 		replica := FindReplica(replicas, member.Node)
 		if replica.knowsLedger(ledger.LedgerID) {
@@ -58,15 +59,19 @@ func countAnswers(match *cluster.MatchRecord, ledger cluster.Ledger, replicas []
 		}
 		if ledger.IsVoter(replica.Node, replica.Process) {
 			answers.voterCount++
+		} else if member.HasVotesOn(replica.Disk) && slices.Contains(replica.StoppedVoters, member.Process) {
+			stoppedVoterCount++
 		}
 		isLegacy := ledger.LedgerID == cluster.LegacyLedgerID
 		if isLegacy && replica.provesLegacyVotes(match, replicas) || !isLegacy && member.HasVotesOn(replica.Disk) {
 			answers.originalDiskCount++
 		}
 	}
-	// Each of only two voters has every saved frame. A successor can be active without that voter, so one must be known.
+	// Each of only two voters has every saved frame, and the disk of a stopped voter has all its votes.
+	// Neither need know of an active successor, so these rules require a known one.
 	isFenced := match.Ledgers.GetLast().Compare(ledger.LedgerID) > 0 && answers.informedCount >= Quorum
-	answers.hasVoterOfEachPair = answers.voterCount >= Quorum || isFenced && answers.voterCount == 1 && countVoters(ledger) == Quorum
+	knownCount := answers.voterCount + stoppedVoterCount
+	answers.hasVoterOfEachPair = answers.voterCount >= Quorum || isFenced && knownCount > 0 && countVoters(ledger)-knownCount < Quorum
 	return answers
 }
 

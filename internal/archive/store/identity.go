@@ -11,6 +11,9 @@ import (
 // idLength characters of rand.Text have 60 bits.
 const idLength = 12
 
+// maxStoppedProcessCount is the number of restarts after which an undecided ledger needs the other nodes again.
+const maxStoppedProcessCount = 16
+
 // identity is stored in the index, so a rebuilt index counts as a new disk.
 type identity struct {
 	// Disk changes whenever the disk may lack a record that it has synced under that ID.
@@ -22,6 +25,9 @@ type identity struct {
 	// UncomparedEnd is the end of the log at the first start since FinishStart.
 	// Records that the node has written since then would hide a rollback.
 	UncomparedEnd *position `json:"uncompared_end,omitempty"`
+	// StoppedProcesses are the latest ones that have closed the store. Each was added after its last vote was
+	// in the index, so even a snapshot that names it has all its votes.
+	StoppedProcesses []string `json:"stopped_processes,omitempty"`
 	legacyIdentity
 }
 
@@ -53,6 +59,7 @@ func (s *Store) renewDisk(reason string) {
 		s.options.Logger.Warn("the disk gets a new ID, because it may lack records that the node had synced",
 			"reason", reason, "earlier_disk", s.identity.Disk)
 		s.identity.Disk, s.identity.legacyIdentity, s.hasNewDisk = generateID(), legacyIdentity{}, true
+		s.identity.StoppedProcesses = nil
 	}
 }
 
@@ -82,6 +89,30 @@ func (s *Store) FinishStart(reported []cluster.LogEnd) error {
 	}
 	s.member.Store(&cluster.Member{Node: s.options.Node, Process: generateID(), Disk: compared.Disk})
 	return nil
+}
+
+// storeStop adds this process to StoppedProcesses if the last checkpoint has succeeded. The committer and its checkpoint must have ended.
+func (s *Store) storeStop() error {
+	if s.IsStarting() || len(s.active.segmentSizes) > 0 || s.checkReserve() != nil {
+		return nil //nolint:nilerr // the next process then counts as one after a crash
+	}
+	var stopped identity
+	if err := s.index.readJSON([]byte{prefixIdentity}, &stopped); err != nil {
+		return err
+	}
+	earlier := stopped.StoppedProcesses[max(len(stopped.StoppedProcesses)-maxStoppedProcessCount+1, 0):]
+	stopped.StoppedProcesses = append(slices.Clip(earlier), s.GetMember().Process)
+	return s.index.writeIdentity(stopped)
+}
+
+// listStoppedVoters returns those of StoppedProcesses that vote in one of ledgers. It must follow FinishStart.
+func (s *Store) listStoppedVoters(ledgers []cluster.Ledger) (processes []string) {
+	for _, ledger := range ledgers {
+		if process := ledger.FindMember(s.options.Node).Process; slices.Contains(s.identity.StoppedProcesses, process) {
+			processes = append(processes, process)
+		}
+	}
+	return slices.Compact(processes)
 }
 
 func (s *Store) coversLogEnd(reported cluster.LogEnd) bool {

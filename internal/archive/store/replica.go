@@ -18,6 +18,7 @@ func (s *Store) GetReplica(match cluster.MatchKey) (replica nodeapi.Replica, err
 	s.mutex.RUnlock()
 	replica.LastFrames = replica.Summary.TakeIndexTimes()
 	if err == nil && !replica.IsStarting {
+		replica.StoppedVoters = s.listStoppedVoters(replica.Summary.Ledgers.Open)
 		err = s.setLegacyVotes(match, &replica)
 	}
 	return replica, err

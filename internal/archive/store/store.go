@@ -206,7 +206,9 @@ func (s *Store) Close() error {
 	close(s.queueReady)
 	s.queueMutex.Unlock()
 	s.goroutines.Wait()
-	return s.closeFiles()
+	s.committer.checkpointer.Wait()
+	s.isServing.Store(false)
+	return errors.Join(s.storeStop(), s.closeFiles())
 }
 
 func (s *Store) closeFiles() (err error) {

@@ -77,6 +77,9 @@ func (c *Config) canProveAbsence(s *state, set ledgerMask, ledger int, version u
 		if nodeBit := s.getNodeBit(index); p.version != version && p.known&^set == 0 {
 			answered |= nodeBit
 			voters |= nodeBit * (p.voterIn >> ledger & 1)
+			if ledger != s.findLast(set) || c.Mutation == "stopped-voter-of-last-ledger" {
+				voters |= nodeBit * (p.stoppedIn >> ledger & 1)
+			}
 			originalDisks |= nodeBit * (p.diskIn >> ledger & 1)
 		}
 	}

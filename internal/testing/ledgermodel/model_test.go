@@ -28,12 +28,15 @@ func TestLedgerProtocol(t *testing.T) {
 		"a start without a record": {config: Config{Faults: "wr", ChecksReads: true, StartsWithoutRecord: true}},
 
 		"two voters":                     {config: Config{Faults: "wr", ChecksReads: true, HasNonVoter: true, OmitsUnsaved: true, StartsWithoutRecord: true}},
+		"a clean stop":                   {config: Config{Faults: "r", ChecksReads: true, HasCleanStops: true}},
 		"an omitted frame":               {config: Config{Faults: "wr", ChecksReads: true, OmitsUnsaved: true}},
 		"an omitted frame and a listing": {config: Config{Faults: "wr", ListsAtClosing: true, OmitsUnsaved: true}},
 
 		"two voters and three ledgers":      {config: Config{Faults: "wr", LedgerLimit: 3, ChecksReads: true, HasNonVoter: true, OmitsUnsaved: true}, isLarge: true},
 		"two voters and a rollback of etcd": {config: Config{Faults: "e", LedgerLimit: 3, ChecksReads: true, HasNonVoter: true, OmitsUnsaved: true}, isLarge: true},
 		"two voters and a replacement":      {config: Config{Faults: "wr", NodeCount: 4, ChecksReads: true, HasNonVoter: true, OmitsUnsaved: true}, isLarge: true},
+		"a clean stop and three ledgers":    {config: Config{Faults: "r", LedgerLimit: 3, ChecksReads: true, HasCleanStops: true}, isLarge: true},
+		"a clean stop and a replacement":    {config: Config{Faults: "wr", NodeCount: 4, ChecksReads: true, HasCleanStops: true, HasNonVoter: true}, isLarge: true},
 		"a clone":                           {config: Config{Faults: "c"}, isLarge: true},
 		"two payloads":                      {config: Config{Faults: "wr", VersionCount: 2}, isLarge: true},
 		"three ledgers":                     {config: Config{Faults: "wr", LedgerLimit: 3, ChecksReads: true}, isLarge: true},
@@ -63,6 +66,10 @@ func TestLedgerProtocol(t *testing.T) {
 		"one-of-three-voters":   {config: Config{Mutation: "one-of-three-voters", OmitsUnsaved: true}, expected: ViolationDecision},
 		"one-voter-of-last-ledger": {
 			config:   Config{Mutation: "one-voter-of-last-ledger", Faults: "r", ChecksReads: true, HasNonVoter: true, StartsWithoutRecord: true},
+			expected: ViolationReplay,
+		},
+		"stopped-voter-of-last-ledger": {
+			config:   Config{Mutation: "stopped-voter-of-last-ledger", Faults: "r", ChecksReads: true, HasCleanStops: true, StartsWithoutRecord: true},
 			expected: ViolationReplay,
 		},
 		"an End and a start without a record": {

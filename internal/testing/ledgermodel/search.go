@@ -35,6 +35,8 @@ type Config struct {
 	FencesInMemory bool
 	// StartsWithoutRecord lets a process answer before it has merged the coordinators' record.
 	StartsWithoutRecord bool
+	// HasCleanStops lets a process record on its disk that it has stopped.
+	HasCleanStops bool
 	// HasNonVoter gives the first ledger only two voters.
 	HasNonVoter bool
 	// OmitsUnsaved lets a decision omit a frame that the answers prove unsaved. It needs a VersionCount of 1.

@@ -30,6 +30,8 @@ type process struct {
 	known, stored ledgerMask
 	// voterIn and diskIn hold the ledgers that name this process, and its disk ID.
 	voterIn, diskIn ledgerMask
+	// stoppedIn holds the ledgers whose voter has recorded its stop on the disk, and stoppedEmptyIn those in which it lacked the frame then.
+	stoppedIn, stoppedEmptyIn ledgerMask
 	// hasLateCopy says that a voter has stored the frame after its fence. It is cleared by knowsDecision.
 	hasLateCopy, knowsDecision bool
 }
@@ -134,7 +136,8 @@ func (s *state) hash() uint64 {
 		for _, mask := range masks {
 			signature = signature<<1 | uint64(mask>>node&1)
 		}
-		sum += mixBits(signature)
+		stops := uint64(s.processes[node].stoppedIn) | uint64(s.processes[node].stoppedEmptyIn)<<3 // no search has both stops and clones
+		sum += mixBits(mixBits(signature) ^ stops)
 	}
 	return sum | 1
 }

@@ -91,7 +91,7 @@ func (c *Config) visitAnswer(s *state, index int, emit visitor) {
 			continue
 		}
 		collected.originalDisks[ledger] |= nodeBit * (p.diskIn >> ledger & 1)
-		collected.voters[ledger] |= nodeBit * (p.voterIn >> ledger & 1)
+		collected.voters[ledger] |= nodeBit * ((p.voterIn | p.stoppedIn) >> ledger & 1)
 		if hasBit(p.voterIn, ledger) && p.version != 0 && c.VersionCount > 1 {
 			collected.holders[p.version-1] |= nodeBit
 		}
@@ -225,6 +225,12 @@ func (c *Config) visitNodeFaults(s *state, node int, emit visitor) {
 	if !c.OmitsRestarts {
 		start(*s, original, "restart")
 	}
+	if stopped := original; c.HasCleanStops {
+		if stopped.stoppedIn |= original.voterIn; original.version == 0 {
+			stopped.stoppedEmptyIn = stopped.stoppedIn
+		}
+		start(*s, stopped, "stop-and-start")
+	}
 	for _, kind := range c.Faults {
 		next, isDuplicate := *s, kind == FaultClone || kind == FaultDuplicate
 		if kind == FaultEtcd || int(s.faultCount) >= c.FaultLimit || isDuplicate && s.clonedNode != 0 {
@@ -237,7 +243,11 @@ func (c *Config) visitNodeFaults(s *state, node int, emit visitor) {
 		}
 		for stored := ledgerMask(1); stored <= original.stored && (kind == FaultRollback || kind == FaultClone); stored = stored<<1 | 1 {
 			for _, version := range []uint8{0, original.version} {
-				start(next, process{version: version, stored: stored & original.stored, voterIn: original.voterIn, diskIn: original.diskIn}, "old-disk")
+				restored := process{version: version, stored: stored & original.stored, voterIn: original.voterIn, diskIn: original.diskIn}
+				if restored.stoppedIn, restored.stoppedEmptyIn = original.stoppedIn, original.stoppedEmptyIn; version == 0 {
+					restored.stoppedIn = original.stoppedEmptyIn
+				}
+				start(next, restored, "old-disk")
 			}
 		}
 	}
