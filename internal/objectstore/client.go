@@ -8,15 +8,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
-	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
 )
 
@@ -28,8 +27,8 @@ const (
 	requestTimeout  = 10 * time.Second
 	transferTimeout = 2 * time.Minute
 	maxRetryDelay   = 100 * time.Millisecond
-	// maxConnectionCount bounds the sockets that a server which does not answer can occupy.
-	maxConnectionCount = 256
+	// probeName is that of an object that need not exist. See checkReadable.
+	probeName = "probe"
 )
 
 // ErrNotFound is wrapped by the error for an object that does not exist.
@@ -57,13 +56,10 @@ func NewClient(config Config) (*Client, error) {
 		Retryer: retry.NewStandard(func(options *retry.StandardOptions) {
 			options.MaxBackoff, options.RateLimiter = maxRetryDelay, ratelimit.None
 		}),
-		HTTPClient: awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
-			transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = maxConnectionCount, maxConnectionCount
-			transport.MaxIdleConns = maxConnectionCount
-		}),
+		HTTPClient: newHTTPClient(dialer.DialContext), HTTPSignerV4: &requestSigner{},
 	}
 	if config.Endpoint != "" {
-		options.BaseEndpoint, options.UsePathStyle = &config.Endpoint, true
+		options.BaseEndpoint, options.UsePathStyle = &config.Endpoint, !config.IsVirtualHosted
 	}
 	return &Client{api: s3.New(options), bucket: &bucket, prefix: prefix}, nil
 }
@@ -78,10 +74,22 @@ func wrapError(action, name string, err error) error {
 	apiError, isAPIError := errors.AsType[smithy.APIError](err)
 	if !isAPIError {
 		return fmt.Errorf("%s %q in the object store: %v", action, name, err.Error())
-	} else if code := apiError.ErrorCode(); code == "NoSuchKey" || code == "NotFound" {
+	} else if apiError.ErrorCode() == "NoSuchKey" { // a 404 without that code can be a proxy's
 		return fmt.Errorf("%s %q in the object store: %w", action, name, ErrNotFound)
 	}
 	return fmt.Errorf("%s %q in the object store: %s: %.300s", action, name, apiError.ErrorCode(), apiError.ErrorMessage())
+}
+
+// checkReadable returns nil if the server answers a read. It follows each answer that does not tell an absent object from
+// a failure: a 404 without a body, and an empty list, which is all that SeaweedFS returns while it shuts down.
+func (c *Client) checkReadable(ctx context.Context) error {
+	output, err := c.api.GetObject(ctx, &s3.GetObjectInput{Bucket: c.bucket, Key: c.formatKey(probeName)})
+	if err == nil {
+		return output.Body.Close()
+	} else if err = wrapError("read", probeName, err); errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	return err
 }
 
 // GetSize returns the size of an object.
@@ -89,7 +97,9 @@ func (c *Client) GetSize(ctx context.Context, name string) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	output, err := c.api.HeadObject(ctx, &s3.HeadObjectInput{Bucket: c.bucket, Key: c.formatKey(name)})
-	if err != nil {
+	if _, isAbsent := errors.AsType[*types.NotFound](err); isAbsent {
+		return 0, cmp.Or(c.checkReadable(ctx), fmt.Errorf("find %q in the object store: %w", name, ErrNotFound))
+	} else if err != nil {
 		return 0, wrapError("find", name, err)
 	}
 	return aws.ToInt64(output.ContentLength), nil
@@ -157,7 +167,7 @@ func (c *Client) ListNames(ctx context.Context, prefix, after string, limit int)
 		hasMore = aws.ToBool(page.IsTruncated) || len(names) > limit
 		return len(names) < limit
 	})
-	return names[:min(len(names), limit)], hasMore, wrapError("list", prefix, err)
+	return names[:min(len(names), limit)], hasMore, err
 }
 
 // ListDirectories returns the distinct first components of the names that have a slash.
@@ -169,7 +179,7 @@ func (c *Client) ListDirectories(ctx context.Context) (directories []string, err
 		}
 		return true
 	})
-	return directories, wrapError("list", c.prefix, err)
+	return directories, err
 }
 
 func (c *Client) visitPages(ctx context.Context, input *s3.ListObjectsV2Input, visit func(*s3.ListObjectsV2Output) bool) error {
@@ -178,8 +188,19 @@ func (c *Client) visitPages(ctx context.Context, input *s3.ListObjectsV2Input, v
 	input.Bucket = c.bucket
 	for pages := s3.NewListObjectsV2Paginator(c.api, input); pages.HasMorePages(); {
 		page, err := pages.NextPage(ctx)
-		if err != nil || !visit(page) {
+		switch err = wrapError("list", *input.Prefix, err); {
+		case errors.Is(err, ErrNotFound):
+			return errors.New("the object store has taken a list for the read of an object; --object-store-endpoint must not name the bucket")
+		case err != nil:
 			return err
+		case page.IsTruncated == nil: // the SDK decodes a body that ends early as an empty page
+			return wrapError("list", *input.Prefix, errors.New("the response lacks IsTruncated"))
+		case *page.IsTruncated && aws.ToString(page.NextContinuationToken) == "":
+			return wrapError("list", *input.Prefix, errors.New("a truncated response lacks NextContinuationToken"))
+		case !visit(page):
+			return nil
+		case !*page.IsTruncated && len(page.Contents) == 0: // also for a list of directories, so that the probe covers reads
+			return c.checkReadable(ctx)
 		}
 	}
 	return nil

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+
+	"tuvalo.example/spectator/internal/auth"
 )
 
 const (
@@ -28,6 +30,7 @@ var urlPattern = regexp.MustCompile(`^s3://([a-z0-9][a-z0-9.-]{1,61}[a-z0-9])((?
 type Config struct {
 	URL             string `name:"object-store" help:"Move finished recordings to this S3 bucket. Give all coordinators and archive nodes the same value." placeholder:"s3://BUCKET/PREFIX"`
 	Endpoint        string `name:"object-store-endpoint" help:"Address of an S3-compatible server (default: Amazon S3)." placeholder:"URL"`
+	IsVirtualHosted bool   `name:"object-store-virtual-hosted" help:"Put the bucket before the host name of --object-store-endpoint instead of in the path."`
 	Region          string `name:"object-store-region" help:"Region of the bucket (default: AWS_REGION, or us-east-1)." placeholder:"REGION"`
 	CredentialsFile string `name:"object-store-credentials" help:"JSON file with AccessKeyId, SecretAccessKey and optionally SessionToken, which is read again every 10s (default: AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN)." placeholder:"FILE"`
 }
@@ -66,14 +69,18 @@ func (c *Config) readCredentials(context.Context) (aws.Credentials, error) {
 		}
 		return credentials, nil
 	}
-	content, err := os.ReadFile(c.CredentialsFile)
+	content, err := auth.ReadTextFile(c.CredentialsFile)
 	if err != nil {
 		return aws.Credentials{}, fmt.Errorf("--object-store-credentials: %w", err)
 	}
 	var credentials aws.Credentials
-	if json.Unmarshal(content, &credentials) != nil || !credentials.HasKeys() { // that error could quote a secret
+	if err := json.Unmarshal(content, &credentials); err != nil || !credentials.HasKeys() {
+		var detail string // err could quote a secret
+		if syntaxError, isSyntaxError := errors.AsType[*json.SyntaxError](err); isSyntaxError {
+			detail = fmt.Sprintf(", but has a syntax error at byte %d", syntaxError.Offset)
+		}
 		return aws.Credentials{}, fmt.Errorf(
-			"--object-store-credentials %s must be a JSON object with AccessKeyId and SecretAccessKey", c.CredentialsFile)
+			"--object-store-credentials %s must be a JSON object with AccessKeyId and SecretAccessKey%s", c.CredentialsFile, detail)
 	}
 	credentials.CanExpire, credentials.Expires = true, time.Now().Add(credentialsLifetime)
 	return credentials, nil
@@ -84,8 +91,12 @@ func (c *Config) GetLocation() string { return strings.TrimSuffix(c.URL, "/") }
 
 // FormatArguments returns c as the flags of a node.
 func (c *Config) FormatArguments() []string {
-	return []string{
+	arguments := []string{
 		"--object-store=" + c.URL, "--object-store-endpoint=" + c.Endpoint,
 		"--object-store-region=" + c.Region, "--object-store-credentials=" + c.CredentialsFile,
 	}
+	if c.IsVirtualHosted {
+		arguments = append(arguments, "--object-store-virtual-hosted")
+	}
+	return arguments
 }
