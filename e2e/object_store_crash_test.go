@@ -41,7 +41,7 @@ func (g *stepGate) serveRequest(w http.ResponseWriter, request *http.Request, se
 	index := slices.IndexFunc(g.matches[:len(g.matches)-1], func(match string) bool { return isOfMatch(name, match) })
 	isHeld := false
 	g.mutex.Lock()
-	if index >= 0 && (g.counts[g.matches[index]] > 0 || request.Method == g.firstMethod && strings.Contains(name, "/deleted/")) {
+	if index >= 0 && (g.counts[g.matches[index]] > 0 || request.Method == g.firstMethod && strings.Contains(request.URL.Path, "/deleted/")) {
 		g.counts[g.matches[index]]++
 		isHeld = g.counts[g.matches[index]] > index
 	}
@@ -74,7 +74,7 @@ func newStepGate(name, firstMethod string, stepCount int) *stepGate {
 // killAtEveryStep kills the coordinator and the archive nodes while one match is at each step of its move, and one at
 // each step of its deletion. The last of each has taken all steps.
 func (c *bucketCluster) killAtEveryStep() (moved, deleted []string) {
-	moves, deletions := newStepGate("moved", http.MethodHead, moveStepCount), newStepGate("deleted", http.MethodPut, deletionStepCount)
+	moves, deletions := newStepGate("moved", http.MethodGet, moveStepCount), newStepGate("deleted", http.MethodPut, deletionStepCount)
 	c.publishMatches(deletions.matches...)
 	c.waitForRelease(deletions.matches...)
 	c.SetFault(func(w http.ResponseWriter, request *http.Request, server http.Handler) {

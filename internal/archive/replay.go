@@ -25,8 +25,15 @@ func (s *server) listSamples(ctx context.Context, query nodeapi.FramesQuery) (re
 	return s.store.ListSamples(ctx, query.Match, query.Epoch, query.Range)
 }
 
-// measureBitrates reads the index, and one keyframe of each format.
-func (s *server) measureBitrates(ctx context.Context, match cluster.MatchKey) (variant nodeapi.Variant, err error) {
+// measureBitrates is measureVariant within the timeout of a request.
+func (s *server) measureBitrates(ctx context.Context, match cluster.MatchKey) (nodeapi.Variant, error) {
+	scanContext, cancel := context.WithTimeout(ctx, nodeapi.ResponseTimeout/3)
+	defer cancel()
+	return s.measureVariant(ctx, scanContext, match)
+}
+
+// measureVariant reads the index, and one keyframe of each format that it finds before scanContext ends.
+func (s *server) measureVariant(ctx, scanContext context.Context, match cluster.MatchKey) (variant nodeapi.Variant, err error) {
 	summary, err := s.store.GetSummary(match)
 	if err != nil {
 		return variant, err
@@ -52,15 +59,15 @@ func (s *server) measureBitrates(ctx context.Context, match cluster.MatchKey) (v
 		}
 	}
 	variant.Peak, variant.Average = hls.MeasureBitrates(segments)
-	variant.Formats, err = s.listFormats(ctx, match, &summary)
+	variant.Formats, err = s.listFormats(ctx, scanContext, match, &summary)
 	return variant, err
 }
 
 // listFormats omits the formats of invalid keyframes.
 func (s *server) listFormats(
-	ctx context.Context, match cluster.MatchKey, summary *record.Summary,
+	ctx, scanContext context.Context, match cluster.MatchKey, summary *record.Summary,
 ) (formats []isobmff.Format, err error) {
-	keyframesByHash, frameRate, err := s.scanFormats(ctx, match, summary)
+	keyframesByHash, frameRate, err := s.scanFormats(scanContext, match, summary)
 	for _, id := range keyframesByHash {
 		addFormat := func(encoded []byte) error {
 			keyframe, _ := record.Parse(encoded) // ReadFrames has verified it
@@ -80,12 +87,10 @@ func (s *server) listFormats(
 }
 
 // scanFormats returns a keyframe of each format, and the peak frame rate. It must read the keyframes that an
-// earlier release has indexed, so it can miss a format that begins late in such a recording.
+// earlier release has indexed, so the end of ctx can hide a format that begins late in such a recording.
 func (s *server) scanFormats(
 	ctx context.Context, match cluster.MatchKey, summary *record.Summary,
 ) (keyframesByHash map[uint32]protocol.FrameID, frameRate float64, err error) {
-	ctx, cancel := context.WithTimeout(ctx, nodeapi.ResponseTimeout/3)
-	defer cancel()
 	var meter isobmff.FrameRateMeter
 	keyframesByHash = map[uint32]protocol.FrameID{}
 	for _, epoch := range summary.Epochs {

@@ -72,6 +72,8 @@ func (s *server) startUpload(ctx context.Context, request *nodeapi.UploadRequest
 	} else if request.URL != s.config.ObjectStore.GetLocation() {
 		return nil, protocol.Errorf(protocol.CodeUnavailable,
 			"the archive node has --object-store %s, but the coordinator has %s", s.config.ObjectStore.URL, request.URL)
+	} else if err := tier.bucket.GetProbeError(); err != nil { // also for an upload in progress, so that another holder is asked
+		return nil, err
 	}
 	tier.uploadMutex.Lock()
 	defer tier.uploadMutex.Unlock()
@@ -187,6 +189,6 @@ func (s *server) describeCopy(ctx context.Context, match *cluster.MatchRecord) (
 		})
 	}
 	var err error
-	described.Variant, err = s.measureBitrates(ctx, match.Key())
-	return described, err
+	described.Variant, err = s.measureVariant(ctx, ctx, match.Key()) // the object keeps the result for good
+	return described, cmp.Or(err, ctx.Err())
 }

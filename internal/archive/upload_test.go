@@ -21,6 +21,9 @@ func TestUploadHasOnlyTheDecidedFramesAndAnUnusedOneIsRemoved(t *testing.T) {
 	config := server.NewConfig(t)
 	c := startCluster(t, Config{SweepInterval: time.Hour, ObjectStore: config})
 	server.WaitUntilReady(t)
+	for _, node := range c.nodes { // they have started before the server
+		testenv.WaitUntil(t, testTimeout, node.objects.bucket.GetProbeError)
+	}
 	w := c.startEpoch("m", 0).appendFrames(1, 15).waitForState("[{1 15}]")
 	c.waitForRepair("m", 15, nodeIDs...)
 	w.Close()

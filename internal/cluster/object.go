@@ -52,4 +52,6 @@ type ObjectStoreHealth struct {
 	Directory string `json:"directory,omitempty"`
 	// Error says why requests fail, or why a recording cannot be moved or deleted.
 	Error string `json:"error,omitempty"`
+	// IsUnreachable is true while the probe of a coordinator fails.
+	IsUnreachable bool `json:"unreachable,omitempty"`
 }

@@ -41,6 +41,8 @@ func (s *server) expireMatch(ctx context.Context, expiry replication.Expiry) err
 	matches, err := s.store.FindMatches(ctx, expiry.Key)
 	if err != nil || matches[0].Revision != expiry.Revision || matches[0].IsEndWithheld() {
 		return cmp.Or(err, store.ErrConflict)
+	} else if err := s.checkExpiry(ctx, matches[0], expiry.IsBySize); err != nil {
+		return err
 	}
 	return s.deleteIdleMatch(ctx, matches[0])
 }

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
@@ -14,6 +15,8 @@ func (s *server) listStoredMatches(ctx context.Context, token auth.VerifiedToken
 	matches, next, err := s.store.FindMatchPage(ctx, query)
 	if err == nil && s.objects != nil {
 		matches, next, err = s.objects.CompletePage(ctx, query, matches, next)
+	} else if err == nil && slices.Contains(query.States, protocol.MatchEnded) {
+		err = s.store.CheckNoneReleased(ctx)
 	}
 	list := protocol.MatchList{Matches: make([]protocol.MatchInfo, len(matches)), Next: next}
 	for index, match := range matches {

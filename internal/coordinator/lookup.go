@@ -86,9 +86,9 @@ func (s *server) lookUpStart(ctx context.Context, id string) (catalog.Lookup, er
 func (s *server) lookUpRecord(ctx context.Context, id string, isStart bool) (catalog.Lookup, error) {
 	refusal := s.refusedInstallations.checkArchivesAdmitted() // before the read, which a registration could follow
 	lookup, err := s.catalog.LookUpMatch(ctx, id)
-	if err == nil && lookup.Revision == 0 && s.objects != nil {
+	if err == nil && lookup.Revision == 0 {
 		var doubt error
-		lookup.Match, doubt, err = s.objects.LookUpID(ctx, id, isStart)
+		lookup.Match, doubt, err = s.lookUpReleased(ctx, id, isStart)
 		lookup.Doubt = cmp.Or(lookup.Doubt, doubt)
 	}
 	if err == nil && lookup.Epoch == 0 {
@@ -131,10 +131,10 @@ func (s *server) readIncarnation(ctx context.Context, id string, key cluster.Mat
 		return s.readMatch(ctx, id)
 	}
 	matches, err := s.store.FindMatches(ctx, key)
-	if err == nil && matches[0].Revision == 0 && s.objects != nil {
+	if err == nil && matches[0].Revision == 0 {
 		return s.recallMatch(ctx, key)
-	} else if err != nil || matches[0].Revision == 0 {
-		return store.Match{}, cmp.Or(err, newUnknownMatchError(string(key)))
+	} else if err != nil {
+		return store.Match{}, err
 	}
 	return matches[0], nil
 }

@@ -39,7 +39,7 @@ func (s *server) handleSchedule(request *http.Request, id string) (any, error) {
 		switch err = cmp.Or(err, getPrecondition(request).checkRevision(&match)); {
 		case err != nil:
 		case match.Revision == 0:
-			match, err = s.newScheduledMatch(id)
+			match.MatchRecord, err = s.newScheduledMatch(id)
 		case match.State == protocol.MatchLive:
 			err = protocol.Errorf(protocol.CodeEncoderActive, "match %q has already started", id)
 		case match.State != protocol.MatchScheduled:
@@ -99,7 +99,7 @@ func readSchedule(request *http.Request) (schedule protocol.Schedule, err error)
 
 // newScheduledMatch returns epoch 0 of a match. It has origins, so that relays can build its tree
 // for waiting viewers, but no archive nodes yet.
-func (s *server) newScheduledMatch(id string) (match store.Match, err error) {
+func (s *server) newScheduledMatch(id string) (match cluster.MatchRecord, err error) {
 	table := s.nodes.Load()
 	origins := table.byRole[cluster.RoleOrigin]
 	if !table.knowsEveryNode() && len(origins) < cluster.OriginCount {

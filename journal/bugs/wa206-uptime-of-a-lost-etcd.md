@@ -20,6 +20,6 @@ The old rule also left only the wall clock to protect an adopted match, and one 
 **Tests.** `TestAgeCountsFromTheOwnershipUnlessThisEtcdMarkedTheEnd` has the case of the expected failure. `TestTierOnARealServer` replaces etcd under a real bucket.
 
 **Limits.** Records without an ID, and directories that etcd added without one, keep the old rule; no numbered release wrote either. If the disks of a lost etcd return after its successor
-has moved matches, those count from the first etcd's ownership, so only the wall clock protects them, as before.
+has moved matches, those count from the first etcd's ownership, so only the wall clock protected them until [LD300](ld300-returned-etcd-ages-successors-matches.md).
 
 **Cost.** One read of etcd for each record written, two for a recall, and four for an expiry. A name in `ends/` is 11 bytes longer, and a build without this fix cannot parse it.

@@ -79,12 +79,17 @@ func (b *importBatch) importPage(ctx context.Context, keys []cluster.MatchKey) (
 		return nil, err
 	}
 	changesByName, staleKeysByNode, holders := map[string][]store.Match{}, staleKeys{}, map[string]bool{}
-	for index, replicas := range b.listReplicas(ctx, keys) {
-		key, match := keys[index], matches[index]
-		replicas = b.removeOtherGrants(key, &match, replicas)
-		if isReleased, err := b.importRelease(ctx, key, match, replicas, staleKeysByNode); err != nil {
+	replicasByIndex := b.listReplicas(ctx, keys)
+	for index, key := range keys {
+		replicasByIndex[index] = b.removeOtherGrants(key, &matches[index], replicasByIndex[index])
+	}
+	answers := b.findStored(ctx, keys, func(index int) bool { return b.mayHaveMoved(keys[index], &matches[index], replicasByIndex[index]) })
+	for index, key := range keys {
+		match := matches[index]
+		replicas, isResolved, err := b.importStored(ctx, key, &match, replicasByIndex[index], answers[index], staleKeysByNode)
+		if err != nil {
 			return nil, err
-		} else if isReleased {
+		} else if isResolved {
 			continue
 		}
 		isChanged, err := b.resolveRecord(key, &match, replicas)

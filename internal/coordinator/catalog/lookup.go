@@ -112,7 +112,11 @@ func (c *Catalog) checkConfirmed(match *store.Match) error {
 	if match.IsConfirmed() {
 		return nil
 	}
-	return newDoubt(c.listSilentHolders(match, match.AnsweredNodes), match.Match)
+	silentHolders := c.listSilentHolders(match, match.AnsweredNodes)
+	if len(silentHolders) < nodeapi.Quorum && c.Objects != nil {
+		return protocol.Errorf(protocol.CodeUnavailable, "the object store may know more of match %q than the coordinators do", match.Match)
+	}
+	return newDoubt(silentHolders, match.Match)
 }
 
 // ImportID imports the matches that can have id without waiting for a reconciliation. It returns the nodes

@@ -10,16 +10,22 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// fixedObjectStore has one record.
-type fixedObjectStore struct{ stored cluster.MatchRecord }
+// fixedObjectStore has one record, or fails with err.
+type fixedObjectStore struct {
+	stored cluster.MatchRecord
+	err    error
+}
 
-func (s fixedObjectStore) FindStored(context.Context, cluster.MatchKey) (*cluster.MatchRecord, error) {
-	return &s.stored, nil
+func (s fixedObjectStore) FindStored(context.Context, cluster.MatchKey) (store.StoredState, error) {
+	if s.err != nil {
+		return store.StoredState{}, s.err
+	}
+	return store.StoredState{Record: &s.stored, IsOwned: true}, nil
 }
 
 func (fixedObjectStore) PurgeMatch(context.Context, store.Match) error { return nil }
 
-// Node a0 has missed the tombstone of a move, and is the only one that answers an import.
+// Node a0 has missed the tombstone of a move, and is the only one that answers an import during an outage.
 func TestObjectStoreConfirmsARecordThatWasImportedFromALeftoverCopy(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, largeQuota)
@@ -30,10 +36,11 @@ func TestObjectStoreConfirmsARecordThatWasImportedFromALeftoverCopy(t *testing.T
 	for _, node := range holderIDs[1:] {
 		testenv.RequireNoError(t, f.StoreTombstones(t.Context(), node, []cluster.MatchKey{key}))
 	}
-	f.Objects = fixedObjectStore{moved.ToReleased()}
+	f.Objects = fixedObjectStore{err: context.DeadlineExceeded}
 	f.setDownNodes(holderIDs[1:]...)
 	f.requireImport("final unconfirmed")
 
+	f.Objects = fixedObjectStore{stored: moved.ToReleased()}
 	f.setDownNodes()
 	f.requireImport("final ended")
 	if match := f.findMatch(key); !match.IsReleased() {

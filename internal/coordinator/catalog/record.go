@@ -60,10 +60,12 @@ func mergeCopies(match *store.Match, saved *cluster.MatchRecord, replicas []node
 // ImportAnswers stores what replicas, the answers of the holders of match, know beyond its record.
 func (c *Catalog) ImportAnswers(ctx context.Context, match store.Match, replicas []nodeapi.Replica) error {
 	replicas = slices.DeleteFunc(slices.Clone(replicas), func(replica nodeapi.Replica) bool { return replica.Summary.IsEmpty() })
-	batch := importBatch{Catalog: c}
-	if isReleased, err := batch.importRelease(ctx, match.Key(), match, replicas, staleKeys{}); isReleased || err != nil {
+	batch, key := importBatch{Catalog: c, nodeTimeout: lookupTimeout}, match.Key()
+	replicas = batch.removeOtherGrants(key, &match, replicas)
+	answer := batch.findStored(ctx, []cluster.MatchKey{key}, func(int) bool { return batch.mayHaveMoved(key, &match, replicas) })[0]
+	if replicas, isResolved, err := batch.importStored(ctx, key, &match, replicas, answer, staleKeys{}); isResolved || err != nil {
 		return cmp.Or(err, batch.objectError)
-	} else if !mergeCopies(&match, nil, batch.removeOtherGrants(match.Key(), &match, replicas)) {
+	} else if !mergeCopies(&match, nil, replicas) {
 		return protocol.Errorf(protocol.CodeUnavailable, "the archive nodes of match %q hold another broadcast", match.Match)
 	} else if err := c.RegisterNodes(ctx, match.ListHolders(), nil); err != nil {
 		return err

@@ -106,7 +106,12 @@ func (b *importBatch) importSchedules(ctx context.Context, keys []cluster.MatchK
 		return nil, err
 	}
 	changesByName, stale := map[string][]store.Match{}, staleKeys{}
-	for index, replicas := range b.listReplicas(ctx, keys) {
+	replicasByIndex := b.listReplicas(ctx, keys)
+	answers := b.findStored(ctx, keys, func(index int) bool {
+		_, isInBackup := b.backup[keys[index]]
+		return owners[index].Revision == 0 && (isInBackup || len(replicasByIndex[index]) > 0)
+	})
+	for index, replicas := range replicasByIndex {
 		key, match := keys[index], owners[index]
 		if changes := changesByName[key.Name()]; len(changes) > 0 {
 			match = changes[0]
@@ -116,6 +121,13 @@ func (b *importBatch) importSchedules(ctx context.Context, keys []cluster.MatchK
 		if isInBackup && isMissing {
 			if err := b.checkNodesAnswered(key); err != nil {
 				return nil, err
+			}
+		}
+		if isMissing {
+			if isResolved, err := b.importStoredSchedule(key, &match, replicas, answers[index], stale); err != nil {
+				return nil, err
+			} else if isResolved {
+				continue
 			}
 		}
 		completesBroadcast := completeBroadcast(key, &match, replicas)

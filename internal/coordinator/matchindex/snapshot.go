@@ -147,6 +147,11 @@ func (s *Snapshot) SelectPage(query cluster.ListQuery) (ids []string, next strin
 	return s.selectPage(query, slices.Compact(classes))
 }
 
+// SelectFinishedPage is SelectPage for the ended matches that are neither interrupted nor withheld.
+func (s *Snapshot) SelectFinishedPage(query cluster.ListQuery) (ids []string, next string, err error) {
+	return s.selectPage(query, []class{classFinished})
+}
+
 // SelectIDs is SelectPage in the order by ID, for the records in any state, unconfirmed ones included.
 func (s *Snapshot) SelectIDs(after string, limit int) (ids []string, next string) {
 	var classes []class

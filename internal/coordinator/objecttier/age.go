@@ -19,7 +19,7 @@ type uptimeCounter struct {
 
 func (t *Tier) readCounter(ctx context.Context, directory string) (counter uptimeCounter, err error) {
 	if counter.uptime, err = t.Store.ReadUptime(ctx); err == nil {
-		counter.ownership, err = t.Store.ReadOwnership(ctx, directory)
+		counter.ownership, err = t.checkOwnership(ctx, directory)
 	}
 	return counter, err
 }

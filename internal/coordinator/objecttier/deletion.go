@@ -22,6 +22,8 @@ const (
 	expiryInterval = time.Second
 	// expiryRate is the most deletions per second, which is six times the peak's rate of ends.
 	expiryRate = 20
+	// sweepInterval separates two pages of runUploadSweeps, which therefore checks a million recordings in three hours.
+	sweepInterval = 10 * time.Second
 )
 
 // PurgeMatch deletes a match whose record is deleted from the object store.
@@ -53,7 +55,7 @@ func (t *Tier) newPurgePass() pass {
 			return 0, errPassOmitted
 		}
 		query := cluster.ListQuery{States: []protocol.MatchState{protocol.MatchDeleted}}
-		err = t.visitMatches(ctx, query, t.isAvailable, func(match store.Match) {
+		err = visitMatches(ctx, t.Store.FindMatchPage, query, t.isAvailable, func(match store.Match) {
 			if !match.NeedsPurge || !t.purges.startTask(ctx, match.Key(), func() error { return t.PurgeMatch(ctx, match) }) {
 				skippedCount++
 			}
@@ -62,6 +64,22 @@ func (t *Tier) newPurgePass() pass {
 			t.hasFailedPurge.Store(true)
 		}
 		return skippedCount, err
+	}
+}
+
+// runUploadSweeps removes the uploads that the object store has executed after the deletion of their match.
+func (t *Tier) runUploadSweeps(ctx context.Context) {
+	cursors := map[string]string{}
+	for wait.Sleep(ctx, sweepInterval) == nil {
+		for _, directory := range t.listOwned() {
+			if !t.isWorker() {
+				break
+			} else if next, err := t.bucket.DeleteLateUploads(ctx, directory, cursors[directory], objectstore.MaxPageSize); err == nil {
+				cursors[directory] = next
+			} else if ctx.Err() == nil {
+				t.logFailure(err)
+			}
+		}
 	}
 }
 

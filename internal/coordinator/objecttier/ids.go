@@ -60,6 +60,9 @@ func (t *Tier) runIDImports(ctx context.Context) {
 // A match that ended before the last pass was in etcd then, so any state of etcd with that pass has its record or its ID.
 func (t *Tier) continueImport(ctx context.Context, progress *idImport, loadCount uint64) error {
 	if progress.startedAt.IsZero() {
+		if _, err := t.checkOwnership(ctx, progress.directory); err != nil { // now, so that no later check sets the ages back
+			return err
+		}
 		importedAt, err := t.Store.ReadImportTime(ctx, progress.directory)
 		if err != nil {
 			return err

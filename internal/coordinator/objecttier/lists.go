@@ -3,7 +3,10 @@ package objecttier
 import (
 	"cmp"
 	"context"
+	"iter"
 	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,6 +22,8 @@ const (
 	listConcurrency = 32
 	// maxListCount bounds the lists in progress, so that they leave connections for lookups.
 	maxListCount = 4
+	// resolutionBudget is the part of lookupTimeout after which a page ends early instead of starting further lookups.
+	resolutionBudget = time.Second
 )
 
 // listEntry is a position in a list. match is nil for one that only an index of the object store names.
@@ -36,6 +41,7 @@ func (t *Tier) CompletePage(
 	if !slices.Contains(query.States, protocol.MatchEnded) {
 		return matches, next, nil
 	}
+	stopAt := time.Now().Add(resolutionBudget)
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	if t.bucket.GetProbeError() != nil {
@@ -55,7 +61,7 @@ func (t *Tier) CompletePage(
 	if entries, next, err = t.addUnindexedAliases(ctx, &query, entries, next); err != nil {
 		return nil, "", t.redactError(err)
 	}
-	if entries, err = t.resolveEntries(ctx, &query, entries, next); err != nil {
+	if entries, next, err = t.resolveEntries(ctx, &query, entries, next, stopAt); err != nil {
 		return nil, "", err
 	}
 	entries, next = cutPage(entries, next, query.Limit) // one ID can have several matches, and an alias has its own position
@@ -76,33 +82,48 @@ func chooseEarlier(first, second string) string {
 // listEntries returns all entries of the object store through next, or all that query selects if next is empty.
 func (t *Tier) listEntries(ctx context.Context, query *cluster.ListQuery) (entries []listEntry, next string, err error) {
 	directories, err := t.bucket.ListDirectories(ctx)
-	after, before := query.GetCursorRange()
-	limit := min(query.Limit, maxListedCount)
-	for index := 0; index < len(directories) && err == nil; index++ {
-		var directoryNext string
-		if query.IsByEnd {
-			var ends []bucket.End
-			ends, directoryNext, err = t.bucket.ListEnds(ctx, directories[index], after, limit)
-			for _, end := range ends {
-				entries = append(entries, listEntry{cursor: end.Cursor, id: end.Key.Name()})
-			}
-		} else {
-			var ids []string
-			ids, directoryNext, err = t.bucket.ListIDs(ctx, directories[index], query.Prefix, query.After, limit)
-			for _, id := range ids {
-				entries = append(entries, listEntry{cursor: id, id: id})
-			}
-			aliases, aliasNext, aliasError := t.bucket.ListAliases(ctx, directories[index], query.Prefix, query.After, limit)
-			for _, alias := range aliases {
-				entries = append(entries, listEntry{cursor: alias.ID, id: alias.OriginalID})
-			}
-			directoryNext, err = chooseEarlier(directoryNext, aliasNext), cmp.Or(err, aliasError)
-		}
-		if before == "" || directoryNext < before {
-			next = chooseEarlier(next, directoryNext)
+	if err != nil {
+		return nil, "", err
+	}
+	_, before := query.GetCursorRange()
+	pages, err := bucket.MapDirectories(directories, func(directory string) (indexPage, error) { return t.listDirectory(ctx, query, directory) })
+	for _, page := range pages {
+		if entries = append(entries, page.entries...); before == "" || page.next < before {
+			next = chooseEarlier(next, page.next)
 		}
 	}
-	return slices.DeleteFunc(entries, func(entry listEntry) bool { return before != "" && entry.cursor >= before }), next, err
+	entries = slices.DeleteFunc(entries, func(entry listEntry) bool { return before != "" && entry.cursor >= before })
+	entries, next = cutPage(entries, next, maxListedCount)
+	return entries, next, err
+}
+
+// indexPage is the part of a list that one directory has.
+type indexPage struct {
+	entries []listEntry
+	next    string
+}
+
+func (t *Tier) listDirectory(ctx context.Context, query *cluster.ListQuery, directory string) (page indexPage, err error) {
+	after, _ := query.GetCursorRange()
+	limit := min(query.Limit, maxListedCount)
+	if query.IsByEnd {
+		ends, next, err := t.bucket.ListEnds(ctx, directory, after, limit)
+		for _, end := range ends {
+			page.entries = append(page.entries, listEntry{cursor: end.Cursor, id: end.Key.Name()})
+		}
+		page.next = next
+		return page, err
+	}
+	ids, next, err := t.bucket.ListIDs(ctx, directory, query.Prefix, query.After, limit)
+	for _, id := range ids {
+		page.entries = append(page.entries, listEntry{cursor: id, id: id})
+	}
+	aliases, aliasNext, aliasError := t.bucket.ListAliases(ctx, directory, query.Prefix, query.After, limit)
+	for _, alias := range aliases {
+		page.entries = append(page.entries, listEntry{cursor: alias.ID, id: alias.OriginalID})
+	}
+	page.next = chooseEarlier(next, aliasNext)
+	return page, cmp.Or(err, aliasError)
 }
 
 // cutPage keeps the entries of the first limit cursors through next, which is empty at the end of the list.
@@ -172,17 +193,26 @@ func (t *Tier) addUnindexedAliases(
 
 // resolveEntries returns an entry with a match for each one that query selects, and may repeat some or exceed next. It
 // looks up each ID as a request for it would, because an index can name a match that is deleted or has an alias.
-func (t *Tier) resolveEntries(ctx context.Context, query *cluster.ListQuery, entries []listEntry, next string) ([]listEntry, error) {
-	var resolved []listEntry
-	ids := listPassedIDs(query, next)
-	for _, entry := range entries {
-		if entry.match == nil {
-			ids = append(ids, entry.id)
-		} else {
-			resolved = append(resolved, entry)
+// entries must be sorted. After stopAt it may return a lower next.
+func (t *Tier) resolveEntries(
+	ctx context.Context, query *cluster.ListQuery, entries []listEntry, next string, stopAt time.Time,
+) (resolved []listEntry, _ string, err error) {
+	stored, err := t.findMatches(ctx, func(yield func(id string) bool) {
+		for _, id := range listPassedIDs(query, next) {
+			yield(id)
 		}
-	}
-	stored, err := t.findMatches(ctx, slices.Compact(slices.Sorted(slices.Values(ids))))
+		for index, entry := range entries {
+			if index >= listConcurrency && time.Now().After(stopAt) && mayEndPage(query, entries[index-1].cursor, entry.cursor) {
+				next = entries[index-1].cursor
+				return
+			}
+			if entry.match == nil {
+				yield(entry.id)
+			} else {
+				resolved = append(resolved, entry)
+			}
+		}
+	})
 	for index := range stored {
 		listed := stored[index].MatchRecord
 		if query.IsByEnd && stored[index].Revision == store.ReleasedRevision {
@@ -193,22 +223,37 @@ func (t *Tier) resolveEntries(ctx context.Context, query *cluster.ListQuery, ent
 			resolved = append(resolved, listEntry{cursor: query.FormatCursor(&listed), match: &stored[index]})
 		}
 	}
-	return resolved, err
+	return resolved, next, err
 }
 
-// findMatches returns the result of assignIDs for all records of the distinct original IDs in ids.
-func (t *Tier) findMatches(ctx context.Context, ids []string) ([]store.Match, error) {
-	records := make([][]bucket.Record, len(ids))
+// mayEndPage excludes a cursor for which addUnindexedAliases would have needed a scan.
+func mayEndPage(query *cluster.ListQuery, cursor, following string) bool {
+	return cursor != following && (query.IsByEnd || len(cursor) < cluster.AliasStemLength)
+}
+
+// findMatches returns the result of assignIDs for all records of the original IDs in ids. It takes each ID when it can
+// start the lookup of the previous one, and never stops ids.
+func (t *Tier) findMatches(ctx context.Context, ids iter.Seq[string]) ([]store.Match, error) {
+	var mutex sync.Mutex
+	var records []bucket.Record
+	isStarted := map[string]bool{}
 	lookups, lookupContext := errgroup.WithContext(ctx)
 	lookups.SetLimit(listConcurrency)
-	for index, id := range ids {
-		lookups.Go(func() (err error) {
-			records[index], err = t.bucket.FindByID(lookupContext, id)
+	for id := range ids {
+		if isStarted[id] {
+			continue
+		}
+		isStarted[id] = true
+		lookups.Go(func() error {
+			found, err := t.bucket.FindByID(lookupContext, id)
+			mutex.Lock()
+			defer mutex.Unlock()
+			records = append(records, found...)
 			return err
 		})
 	}
 	if err := lookups.Wait(); err != nil {
 		return nil, t.redactError(err)
 	}
-	return t.assignIDs(ctx, slices.Concat(records...))
+	return t.assignIDs(ctx, records)
 }

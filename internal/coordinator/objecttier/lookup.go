@@ -29,7 +29,8 @@ var errUnavailable = protocol.Errorf(protocol.CodeUnavailable,
 // LookUpID must follow the read that has not found id in etcd. The match has the Revision 0 if there is none, or else
 // store.ReleasedRevision, unless etcd has it again. doubt is set if the object store has not answered, although nothing
 // shows that it holds the ID. With isStart, it waits only briefly for such an ID.
-func (t *Tier) LookUpID(ctx context.Context, id string, isStart bool) (_ store.Match, doubt, err error) {
+// A write of a match with the Revision 0 requires that the ID has not been released since.
+func (t *Tier) LookUpID(ctx context.Context, id string, isStart bool) (absent store.Match, doubt, err error) {
 	timeout := lookupTimeout
 	if isStart && t.bucket.MayHaveOtherDirectories() {
 		timeout = sharedStartTimeout
@@ -41,6 +42,9 @@ func (t *Tier) LookUpID(ctx context.Context, id string, isStart bool) (_ store.M
 		guard, err := t.Store.ReadReleaseGuard(ctx, name)
 		if err != nil {
 			return store.Match{}, nil, err
+		}
+		if name == id {
+			absent.RequireUnreleased(guard)
 		}
 		isTaken, nameTimeout := guard.HasID && name == id, timeout
 		if isTaken {
@@ -55,7 +59,7 @@ func (t *Tier) LookUpID(ctx context.Context, id string, isStart bool) (_ store.M
 			return match, nil, err
 		}
 	}
-	return store.Match{}, doubt, nil
+	return absent, doubt, nil
 }
 
 // listOriginalIDs is cluster.ListOriginalIDs with the ID that an alias has truncated. Only that is absent after an error.
@@ -90,8 +94,7 @@ func (t *Tier) findShared(ctx context.Context, name string, guard store.ReleaseG
 	results := t.lookups.DoChan(fmt.Sprint(name, " ", guard.Revision), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lookupTimeout)
 		defer cancel()
-		records, err := t.bucket.FindByID(ctx, name)
-		return records, t.redactError(err)
+		return t.findRecords(ctx, name, guard)
 	})
 	select {
 	case result := <-results:
@@ -101,6 +104,19 @@ func (t *Tier) findShared(ctx context.Context, name string, guard store.ReleaseG
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+}
+
+// findRecords is bucket.Bucket.FindByID, but fails if the answer contradicts guard, which must have been read before.
+func (t *Tier) findRecords(ctx context.Context, name string, guard store.ReleaseGuard) ([]bucket.Record, error) {
+	records, err := t.bucket.FindByID(ctx, name)
+	if err != nil || len(records) > 0 || !guard.HasID {
+		return records, t.redactError(err)
+	}
+	tombstones, err := t.bucket.ListTombstones(ctx, name)
+	if err == nil && len(tombstones) == 0 {
+		err = fmt.Errorf("match %q has moved, but the object store lists neither its record nor its tombstone", name)
+	}
+	return nil, t.redactError(err)
 }
 
 func (t *Tier) redactError(err error) error {
@@ -114,9 +130,12 @@ func (t *Tier) redactError(err error) error {
 // assignIDs returns the match of each record, from etcd if that has it. records must have all matches of each of their
 // original IDs. One keeps that ID and the others get aliases, as after an import.
 func (t *Tier) assignIDs(ctx context.Context, records []bucket.Record) ([]store.Match, error) {
+	owned := t.listOwned() // the first is the one to which this cluster uploads
+	isOwn := func(stored *bucket.Record) bool { return slices.Index(owned, stored.Object.Directory) == 0 }
 	records = slices.SortedStableFunc(slices.Values(records), func(a, b bucket.Record) int {
 		isOwned := t.bucket.IsOwned
-		return cmp.Or(cluster.CompareBools(isOwned(b.Object.Directory), isOwned(a.Object.Directory)), b.StartedAt.Compare(a.StartedAt))
+		return cmp.Or(cluster.CompareBools(isOwn(&b), isOwn(&a)),
+			cluster.CompareBools(isOwned(b.Object.Directory), isOwned(a.Object.Directory)), b.StartedAt.Compare(a.StartedAt))
 	})
 	var keys []cluster.MatchKey
 	var names []string
@@ -193,16 +212,30 @@ func (t *Tier) newForeignError(match *store.Match) error {
 		match.Match, match.Object.Directory)
 }
 
-// FindStored returns the object store's record of key, or nil if it has none or the match is deleted.
-func (t *Tier) FindStored(ctx context.Context, key cluster.MatchKey) (*cluster.MatchRecord, error) {
-	if t.bucket.GetProbeError() != nil {
-		return nil, errUnavailable
+// FindStored says whether the broadcast with key has moved. A schedule key stands for any broadcast of that schedule.
+func (t *Tier) FindStored(ctx context.Context, key cluster.MatchKey) (state store.StoredState, err error) {
+	if state.Guard, err = t.Store.ReadReleaseGuard(context.WithoutCancel(ctx), key.Name()); err != nil {
+		return state, err
+	} else if t.bucket.GetProbeError() != nil {
+		return state, errUnavailable
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	stored, err := t.bucket.FindByKey(ctx, key)
-	if stored == nil {
-		return nil, t.redactError(err)
+	isSelected := func(other cluster.MatchKey) bool {
+		return other == key || key.IsScheduleKey() && other.StreamKey() == key.StreamKey()
 	}
-	return &stored.MatchRecord, nil
+	records, err := t.findRecords(ctx, key.Name(), state.Guard)
+	if err != nil {
+		return state, err
+	} else if index := slices.IndexFunc(records, func(stored bucket.Record) bool { return isSelected(stored.Key()) }); index >= 0 {
+		state.Record, state.IsOwned = &records[index].MatchRecord, t.bucket.IsOwned(records[index].Object.Directory)
+		return state, nil
+	}
+	tombstones, err := t.bucket.ListTombstones(ctx, key.Name())
+	for _, tombstone := range tombstones {
+		if isSelected(tombstone.Key) {
+			state.IsDeleted, state.IsOwned = true, state.IsOwned || t.bucket.IsOwned(tombstone.Directory)
+		}
+	}
+	return state, t.redactError(err)
 }

@@ -17,12 +17,18 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-const scanPageSize = 256
+const (
+	scanPageSize = 256
+	// maxMoveLag is how long after it was due a move may still be in progress without a backlog.
+	maxMoveLag = 10 * time.Minute
+)
+
+type pageFinder func(context.Context, cluster.ListQuery) (matches []store.Match, next string, err error)
 
 // visitMatches reads the records that query selects from etcd, while isEnabled.
-func (t *Tier) visitMatches(ctx context.Context, query cluster.ListQuery, isEnabled func() bool, visit func(store.Match)) error {
+func visitMatches(ctx context.Context, findPage pageFinder, query cluster.ListQuery, isEnabled func() bool, visit func(store.Match)) error {
 	for query.Limit = scanPageSize; ; {
-		matches, next, err := t.Store.FindMatchPage(ctx, query)
+		matches, next, err := findPage(ctx, query)
 		for _, match := range matches {
 			if ctx.Err() != nil || !isEnabled() {
 				return errPassOmitted
@@ -35,7 +41,7 @@ func (t *Tier) visitMatches(ctx context.Context, query cluster.ListQuery, isEnab
 	}
 }
 
-// moveMatches is a pass. The ended matches that etcd still has are the queue.
+// moveMatches is a pass. The finished matches that etcd still has are the queue.
 func (t *Tier) moveMatches(ctx context.Context) (skippedCount int, err error) {
 	if t.GetRank() != 0 {
 		t.metrics.backlog.Set(0)
@@ -43,12 +49,14 @@ func (t *Tier) moveMatches(ctx context.Context) (skippedCount int, err error) {
 	}
 	dueCount, endedBefore := 0, time.Now().Add(-t.UploadDelay)
 	query := cluster.ListQuery{States: []protocol.MatchState{protocol.MatchEnded}, IsByEnd: true}
-	err = t.visitMatches(ctx, query, func() bool { return t.GetRank() == 0 }, func(match store.Match) {
+	isConfiguredOnAll := t.IsConfiguredOnAll()
+	err = visitMatches(ctx, t.Store.FindFinishedPage, query, func() bool { return t.GetRank() == 0 }, func(match store.Match) {
 		isDue := isMovable(&match) && (match.IsStored() || match.EndedAt.Before(endedBefore))
 		if isDue {
 			dueCount++
 		}
-		if !isDue || !t.isAvailable() || !t.moves.startTask(ctx, match.Key(), func() error { return t.moveMatch(ctx, match) }) {
+		if !isDue || !isConfiguredOnAll || !t.isAvailable() ||
+			!t.moves.startTask(ctx, match.Key(), func() error { return t.moveMatch(ctx, match) }) {
 			skippedCount++
 		}
 	})
@@ -58,10 +66,29 @@ func (t *Tier) moveMatches(ctx context.Context) (skippedCount int, err error) {
 	return skippedCount, err
 }
 
-// isMovable excludes a recording with lost frames, which an old disk can still bring back to its nodes.
+// willMove excludes a recording with lost frames, which an old disk can still bring back to its nodes.
+func willMove(match *store.Match) bool {
+	return match.IsFinished() && (len(match.Archives) > 0 || match.IsStored()) &&
+		!slices.ContainsFunc(match.Decision.Epochs, cluster.DecidedEpoch.HasLoss)
+}
+
 func isMovable(match *store.Match) bool {
-	return match.IsFinished() && match.IsConfirmed() && match.Decision.IsFinal() && !match.IsEndWithheld() &&
-		(len(match.Archives) > 0 || match.IsStored()) && !slices.ContainsFunc(match.Decision.Epochs, cluster.DecidedEpoch.HasLoss)
+	return willMove(match) && match.IsConfirmed() && match.Decision.IsFinal() && !match.IsEndWithheld()
+}
+
+// CheckSizeExpiry returns store.ErrConflict if a move will free the space of match, or if a backlog of moves occupies the nodes.
+func (t *Tier) CheckSizeExpiry(ctx context.Context, match *store.Match) error {
+	if willMove(match) {
+		return store.ErrConflict
+	}
+	overdue, _, err := t.Store.FindFinishedPage(ctx, cluster.ListQuery{
+		States: []protocol.MatchState{protocol.MatchEnded}, IsByEnd: true, Limit: scanPageSize,
+		EndedBefore: time.Now().Add(-t.UploadDelay - maxMoveLag),
+	})
+	if slices.ContainsFunc(overdue, func(other store.Match) bool { return isMovable(&other) && !other.IsReleased() }) {
+		return store.ErrConflict
+	}
+	return err
 }
 
 // moveMatch takes the remaining steps for match. The object store has its frames and its current record before
@@ -139,7 +166,9 @@ func (t *Tier) ensureFrames(ctx context.Context, match store.Match) (_ store.Mat
 			return match, err
 		}
 	}
-	if match.Object, err = t.uploadFrames(ctx, &match.MatchRecord); err != nil {
+	if err := t.Store.CheckWritable(); err != nil { // each attempt would leave an upload that no record names
+		return match, err
+	} else if match.Object, err = t.uploadFrames(ctx, &match.MatchRecord); err != nil {
 		return match, err
 	}
 	if exists, err := t.bucket.HasFrames(ctx, match.Key(), &match.Object); !exists || err != nil {
@@ -161,7 +190,7 @@ func (t *Tier) uploadFrames(ctx context.Context, match *cluster.MatchRecord) (cl
 	}
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	slices.SortStableFunc(nodes, func(a, b membership.Report) int {
-		return cluster.CompareBools(a.IsSlow(), b.IsSlow())
+		return cmp.Or(cluster.CompareBools(reachesStore(&b), reachesStore(&a)), cluster.CompareBools(a.IsSlow(), b.IsSlow()))
 	})
 	request := nodeapi.UploadRequest{Match: *match, URL: t.GetLocation(), Directory: *directory}
 	var firstError error
@@ -177,12 +206,16 @@ func (t *Tier) uploadFrames(ctx context.Context, match *cluster.MatchRecord) (cl
 	return cluster.StoredObject{}, firstError
 }
 
+func reachesStore(node *membership.Report) bool {
+	return node.Load.ObjectStore != nil && node.Load.ObjectStore.Error == ""
+}
+
 func (t *Tier) putRecord(ctx context.Context, match *store.Match) error {
-	ownership, err := t.Store.ReadOwnership(ctx, match.Object.Directory)
+	ownershipID, err := t.announceOwnership(ctx, match.Object.Directory)
 	if err != nil {
 		return err
 	}
-	err = t.bucket.PutRecord(ctx, bucket.Record{MatchRecord: match.MatchRecord, EndUptime: match.EndMark.Uptime, OwnershipID: ownership.ID})
+	err = t.bucket.PutRecord(ctx, bucket.Record{MatchRecord: match.MatchRecord, EndUptime: match.EndMark.Uptime, OwnershipID: ownershipID})
 	if errors.Is(err, bucket.ErrDeleted) {
 		return store.ErrConflict
 	}

@@ -60,6 +60,7 @@ func openFixture(t *testing.T, config objectstore.Config) *fixture {
 	f.Tier = testenv.Must(New(Config{
 		Flags: Flags{Config: config}, Store: matches, Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 		GetRank: func() int { return 0 }, ListArchives: func() []membership.Report { return nil }, MayLackRecords: func() bool { return false },
+		IsConfiguredOnAll: func() bool { return true },
 	}))(t)
 	testenv.RequireNoError(t, matches.AddDirectory(t.Context(), f.directory, true))
 	f.owned.Store(&[]string{f.directory})

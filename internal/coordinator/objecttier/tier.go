@@ -61,8 +61,10 @@ type Config struct {
 	Flags
 	Store *store.Store
 	Nodes *nodeapi.Client
-	// GetRank counts the working coordinators that precede this one.
+	// GetRank returns the RankCoordinator of this coordinator.
 	GetRank func() int
+	// IsConfiguredOnAll reports whether every working coordinator has this object store, and so can serve a released match.
+	IsConfiguredOnAll func() bool
 	// ListArchives returns the archive nodes that were not removed, live or not.
 	ListArchives func() []membership.Report
 	// MayLackRecords reports whether archive nodes may know more of a match than etcd does.
@@ -83,9 +85,11 @@ type Tier struct {
 	owned atomic.Pointer[[]string]
 	// uploadDirectory is the last owned one that the nodes have agreed on, or nil. A loss of etcd would disown any other.
 	uploadDirectory atomic.Pointer[string]
-	lookups         singleflight.Group
-	listSlots       *semaphore.Weighted
-	logLimiter      rate.Sometimes
+	// announcedIDs holds the results of announceOwnership as keys.
+	announcedIDs sync.Map
+	lookups      singleflight.Group
+	listSlots    *semaphore.Weighted
+	logLimiter   rate.Sometimes
 
 	moves, purges, expiries *queue
 	expiryLimiter           *rate.Limiter
@@ -117,6 +121,7 @@ func (t *Tier) Run(ctx context.Context) {
 	tasks.Go(func() { t.purges.runPasses(ctx, t.isAvailable, t.newPurgePass()) })
 	tasks.Go(func() { t.expiries.runPasses(ctx, t.isWorker, t.expireMatches) })
 	tasks.Go(func() { t.runIDImports(ctx) })
+	tasks.Go(func() { t.runUploadSweeps(ctx) })
 	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil; delay = pollInterval {
 		if err := t.updateDirectories(ctx); err != nil && ctx.Err() == nil {
 			t.Logger.Debug("cannot settle the cluster's directory in the object store yet", "error", err)
@@ -130,6 +135,17 @@ func (t *Tier) isAvailable() bool {
 
 // isWorker is true of one coordinator. A second one would only repeat its work.
 func (t *Tier) isWorker() bool { return t.isAvailable() && t.GetRank() == 0 }
+
+// RankCoordinator counts the peers that precede the coordinator with id and health: first those that reach the object store, by ID.
+func RankCoordinator(id string, health *cluster.ObjectStoreHealth, peers []cluster.NodeStatus) (rank int) {
+	for _, peer := range peers {
+		if other := peer.Load.ObjectStore; other != nil &&
+			cmp.Or(cluster.CompareBools(other.IsUnreachable, health.IsUnreachable), cmp.Compare(peer.ID, id)) < 0 {
+			rank++
+		}
+	}
+	return rank
+}
 
 func (t *Tier) listOwned() []string {
 	if owned := t.owned.Load(); owned != nil {
@@ -205,7 +221,7 @@ func (t *Tier) GetHealth() *cluster.ObjectStoreHealth {
 	if t == nil {
 		return nil
 	}
-	health := &cluster.ObjectStoreHealth{URL: t.GetLocation()}
+	health := &cluster.ObjectStoreHealth{URL: t.GetLocation(), IsUnreachable: t.bucket.GetProbeError() != nil}
 	if owned := t.listOwned(); len(owned) > 0 {
 		health.Directory = owned[0]
 	}

@@ -132,7 +132,7 @@ func TestRetentionIgnoresBytesWithoutARecordAndAnUnknownTime(t *testing.T) {
 		{Node: cluster.Node{ID: "a", Live: true}, Load: cluster.Load{Archive: &health}},
 		{Node: cluster.Node{ID: "b", Live: true}, Load: cluster.Load{Archive: &health}},
 	})
-	for age, expected := range []string{"[]", "[]", "[{m2 7}]"} {
+	for age, expected := range []string{"[]", "[]", "[{m2 7 true}]"} {
 		set := cluster.ReplicaSet{Archives: []string{"a", "b", "c"}}
 		copies := newTestCopies(fmt.Sprint("m", age), set, "a:voter:9 b:voter:9")
 		copies.EndedAt = time.Unix(1000-int64(age), 0)

@@ -29,6 +29,8 @@ type nodeUsage struct {
 type Expiry struct {
 	Key      cluster.MatchKey
 	Revision int64
+	// IsBySize is true if the limits on the age alone do not require the deletion.
+	IsBySize bool
 }
 
 type endedMatch struct {
@@ -69,7 +71,7 @@ func (r retention) addMatch(m *matchCopies, revision int64, end store.EndMark) {
 			continue
 		}
 		usage.oldest = append(usage.oldest, endedMatch{
-			Expiry: Expiry{m.Key(), revision}, isCurrent: hasEnded && m.isRecordCurrent(), voters: m.Archives,
+			Expiry: Expiry{Key: m.Key(), Revision: revision}, isCurrent: hasEnded && m.isRecordCurrent(), voters: m.Archives,
 			end: end, startedAt: m.StartedAt, byteCount: replica.Summary.FrameBytes,
 		})
 		if len(usage.oldest) == 2*maxOldestMatches {
@@ -127,17 +129,17 @@ func (r retention) listExpired(now time.Time, uptime time.Duration) map[Expiry]s
 		byteCount := usage.byteCount
 		for _, match := range usage.oldest {
 			age := min(now.Sub(match.end.EndedAt), uptime-match.end.Uptime)
+			isYounger := func(voter string) bool {
+				return r[voter] == nil || r[voter].limit.MaxAge == 0 || age <= r[voter].limit.MaxAge
+			}
 			exceedsLimit := func(voter string) bool {
-				if r[voter] == nil {
-					return false
-				}
-				limit := r[voter].limit
-				return limit.MaxBytes > 0 && byteCount > limit.MaxBytes || limit.MaxAge > 0 && age > limit.MaxAge
+				return !isYounger(voter) || r[voter] != nil && r[voter].limit.MaxBytes > 0 && byteCount > r[voter].limit.MaxBytes
 			}
 			if exceedsLimit(node) {
 				isConfirmed := slices.ContainsFunc(removeNode(match.voters, node), exceedsLimit)
 				byteCount -= match.byteCount
 				if match.isCurrent && isConfirmed {
+					match.IsBySize = len(slices.DeleteFunc(slices.Clone(match.voters), isYounger)) < nodeapi.Quorum
 					expired[match.Expiry] = node
 				}
 			}

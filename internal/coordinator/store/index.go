@@ -202,11 +202,22 @@ func loadIndex(ctx context.Context, client clientv3.KV, prefix string) (*matchin
 // FindMatchPage returns the confirmed records on the page of query. next is the query's After for the following page, or empty.
 // The page can be short.
 func (s *Store) FindMatchPage(ctx context.Context, query cluster.ListQuery) (matches []Match, next string, err error) {
+	return s.findPage(ctx, query, (*matchindex.Snapshot).SelectPage)
+}
+
+// FindFinishedPage is FindMatchPage for a query of the ended matches, but reads no interrupted one.
+func (s *Store) FindFinishedPage(ctx context.Context, query cluster.ListQuery) (matches []Match, next string, err error) {
+	return s.findPage(ctx, query, (*matchindex.Snapshot).SelectFinishedPage)
+}
+
+func (s *Store) findPage(
+	ctx context.Context, query cluster.ListQuery, selectPage func(*matchindex.Snapshot, cluster.ListQuery) ([]string, string, error),
+) (matches []Match, next string, err error) {
 	snapshot, err := s.ReadIndex(ctx)
 	if err != nil {
 		return nil, "", err
 	}
-	ids, next, err := snapshot.SelectPage(query)
+	ids, next, err := selectPage(snapshot, query)
 	if err == nil {
 		matches, err = s.GetMatches(ctx, ids...)
 	}

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// MaxInsertionCount matches have two conditions and two operations each, which leaves space in maxTransactionSize.
-	MaxInsertionCount = 50
+	// MaxInsertionCount matches have up to three conditions and two operations each, which leaves space in maxTransactionSize.
+	MaxInsertionCount = 40
 	// maxSharedRecordSize keeps a transaction, with two copies of each record, below etcd's default limit of 1.5 MiB.
 	maxSharedRecordSize = 8 << 10
 )

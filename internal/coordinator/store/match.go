@@ -41,6 +41,10 @@ type Match struct {
 	NeedsPurge bool `json:"needs_purge,omitempty"`
 	// Guard, if set, is a further condition of the next write.
 	Guard RefusalGuard `json:"-"`
+	// releaseCondition, if set, is the ReleaseGuard that the next write requires.
+	releaseCondition RefusalGuard
+	// IsRecalled is true in the result of RecallMatch, which equals the object store's record.
+	IsRecalled bool `json:"-"`
 	// Revision is that of the last write, or 0 for a record that is not stored.
 	Revision int64 `json:"-"`
 	// isImported is true during a write whose changes come from the archive nodes or a backup.

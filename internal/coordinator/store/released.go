@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -31,6 +32,37 @@ type ReleaseGuard struct {
 	otherHashes []byte
 	// HasID is true if this cluster has released a match with the ID. After etcd has lost data, it can be false until AddReleasedIDs.
 	HasID bool
+}
+
+// StoredState is what the object store knows of one broadcast.
+type StoredState struct {
+	// Record is nil unless the broadcast has moved and is not deleted.
+	Record *cluster.MatchRecord
+	// IsDeleted is true if there is no Record, but a tombstone.
+	IsDeleted bool
+	// IsOwned is true if the record or the tombstone is in a directory of this cluster.
+	IsOwned bool
+	// Guard was read before the object store. It is also set if that has not answered.
+	Guard ReleaseGuard
+}
+
+// ErrNoObjectStore is the answer of a coordinator without --object-store where only the object store can know better.
+var ErrNoObjectStore = protocol.Errorf(protocol.CodeUnavailable,
+	"matches of this cluster have moved to an object store, but this coordinator has no --object-store")
+
+// RequireUnreleased makes the next write of m return ErrConflict if a match with its ID was released since guard was read.
+// A release removes the record, so the Revision 0 does not rule that out.
+func (m *Match) RequireUnreleased(guard ReleaseGuard) {
+	m.releaseCondition = RefusalGuard{Key: guard.key, Revision: guard.Revision}
+}
+
+// CheckNoneReleased returns ErrNoObjectStore once the cluster has released a match. It must follow the read of etcd that it validates.
+func (s *Store) CheckNoneReleased(ctx context.Context) error {
+	response, err := s.executeOperation(ctx, clientv3.OpGet(s.config.Prefix+releasedPrefix, clientv3.WithPrefix(), clientv3.WithCountOnly()))
+	if err == nil && response.Get().Count > 0 {
+		return ErrNoObjectStore
+	}
+	return err
 }
 
 // IDHash identifies the ID under which a match was created. Its first two bytes name its shard, which stores the last four.
@@ -96,7 +128,10 @@ func (s *Store) ReleaseMatch(ctx context.Context, match Match) error {
 func (s *Store) RecallMatch(ctx context.Context, match Match, guard ReleaseGuard) (Match, error) {
 	match.Revision, match.RecordVersion = 0, match.RecordVersion-1
 	write := guard.newWrite(guard.HasID && match.IsRenamed())
-	return s.putMatch(ctx, match, []clientv3.Op{write}, hasRevision(guard.key, guard.Revision))
+	match.RequireUnreleased(guard)
+	match, err := s.putMatch(ctx, match, []clientv3.Op{write})
+	match.IsRecalled = err == nil
+	return match, err
 }
 
 // FinishPurge clears match.NeedsPurge, and keeps the RecordVersion that the deletion has reported.

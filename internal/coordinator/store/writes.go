@@ -52,10 +52,12 @@ func (s *Store) prepareWrites(ctx context.Context, writes ...*matchWrite) error 
 			updateLive = clientv3.OpPut(liveKey, string(value))
 		}
 		write.operations = append(write.operations, clientv3.OpPut(historyKey, prependEntry(match, value)), updateLive)
-		if match.Guard.Key != "" {
-			write.conditions = append(write.conditions, hasRevision(match.Guard.Key, match.Guard.Revision))
-			match.Guard = RefusalGuard{}
+		for _, guard := range []RefusalGuard{match.Guard, match.releaseCondition} {
+			if guard.Key != "" {
+				write.conditions = append(write.conditions, hasRevision(guard.Key, guard.Revision))
+			}
 		}
+		match.Guard, match.releaseCondition, match.IsRecalled = RefusalGuard{}, RefusalGuard{}, false
 		write.conditions, write.size = append(write.conditions, hasRevision(historyKey, match.Revision)), len(value)
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/errgroup"
 
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/node/wait"
@@ -68,7 +69,9 @@ func (b *Bucket) RunProbes(ctx context.Context, interval time.Duration) {
 	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil; {
 		probe, cancel := context.WithTimeout(ctx, probeTimeout)
 		err := b.RefreshDirectories(probe)
-		cancel()
+		if cancel(); ctx.Err() != nil {
+			return
+		}
 		b.probeError.Store(&err)
 		if delay = interval; err != nil {
 			delay = retryInterval
@@ -113,8 +116,22 @@ func (b *Bucket) MayHaveOtherDirectories() bool {
 	return found == nil || slices.ContainsFunc(*found, func(directory string) bool { return slices.Index(owned, directory) != 0 })
 }
 
-func (b *Bucket) hasObject(ctx context.Context, name string) (bool, error) {
-	_, err := b.Client.GetSize(ctx, name)
+// MapDirectories calls query for all directories at once, and returns the results in their order.
+func MapDirectories[T any](directories []string, query func(directory string) (T, error)) ([]T, error) {
+	results := make([]T, len(directories))
+	var queries errgroup.Group
+	for index, directory := range directories {
+		queries.Go(func() (err error) {
+			results[index], err = query(directory)
+			return err
+		})
+	}
+	return results, queries.Wait()
+}
+
+// hasEmptyObject reads the object, because only the answer to a read names the cause of a 404.
+func (b *Bucket) hasEmptyObject(ctx context.Context, name string) (bool, error) {
+	_, err := b.Client.ReadObject(ctx, name, 0)
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return false, nil
 	}

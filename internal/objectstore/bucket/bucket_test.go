@@ -120,13 +120,13 @@ func checkLateRecord(f *fixture) {
 	testenv.RequireNoError(f.t, f.DeleteMatch(f.t.Context(), match.Key(), match.EndedAt))
 	// The writer stops before it can remove its record again.
 	f.SetFault(func(w http.ResponseWriter, request *http.Request, server http.Handler) {
-		if request.Method == http.MethodHead {
+		if strings.Contains(request.URL.Path, tombstonePrefix) {
 			s3test.WriteError(w, http.StatusForbidden, "AccessDenied")
 		} else {
 			server.ServeHTTP(w, request)
 		}
 	})
-	testenv.RequireErrorContains(f.t, f.PutRecord(f.t.Context(), match), "Forbidden")
+	testenv.RequireErrorContains(f.t, f.PutRecord(f.t.Context(), match), "AccessDenied")
 	if f.SetFault(nil); len(f.listNames()) != 3 {
 		f.t.Fatalf("the objects are %v, expected a tombstone, a record and its entry", f.listNames())
 	}

@@ -20,6 +20,7 @@ const (
 	endPrefix       = "/ends/"
 	aliasPrefix     = "/aliases/"
 	tombstonePrefix = "/deleted/"
+	ownerPrefix     = "/owners/"
 
 	// separator precedes every character of a match ID, so names are in the order of their IDs.
 	separator = "!"
@@ -87,7 +88,12 @@ func formatRecordName(match *Record) string {
 
 // parseRecordName returns an empty key for a name that formatRecordName cannot return.
 func parseRecordName(directory, name string) cluster.MatchKey {
-	fields := strings.Split(strings.TrimPrefix(name, directory+recordPrefix), separator)
+	return parseNameKey(directory+recordPrefix, name)
+}
+
+// parseNameKey returns the key of a record, an upload or a tombstone whose directory and kind are start, or "".
+func parseNameKey(start, name string) cluster.MatchKey {
+	fields := strings.Split(strings.TrimPrefix(name, start), separator)
 	if len(fields) != 3 {
 		return ""
 	}

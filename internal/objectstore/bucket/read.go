@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/maypok86/otter/v2"
 
@@ -41,13 +42,13 @@ func (b *Bucket) findRecords(ctx context.Context, prefix string) (records []Reco
 	if err != nil {
 		return nil, err
 	}
+	names, err := b.listInDirectories(ctx, directories, recordPrefix+prefix)
+	if err != nil {
+		return nil, err
+	}
 	seenKeys := map[cluster.MatchKey]bool{"": true}
-	for _, directory := range directories {
-		names, _, err := b.Client.ListNames(ctx, directory+recordPrefix+prefix, "", math.MaxInt)
-		if err != nil {
-			return nil, err
-		}
-		for _, name := range slices.Backward(names) {
+	for index, directory := range directories {
+		for _, name := range slices.Backward(names[index]) {
 			if key := parseRecordName(directory, name); !seenKeys[key] {
 				seenKeys[key] = true
 				if match, err := b.readRecord(ctx, directory, key, name); err != nil {
@@ -59,6 +60,35 @@ func (b *Bucket) findRecords(ctx context.Context, prefix string) (records []Reco
 		}
 	}
 	return records, nil
+}
+
+// listInDirectories returns, for each of directories, all names that continue with prefix.
+func (b *Bucket) listInDirectories(ctx context.Context, directories []string, prefix string) ([][]string, error) {
+	return MapDirectories(directories, func(directory string) ([]string, error) {
+		names, _, err := b.Client.ListNames(ctx, directory+prefix, "", math.MaxInt)
+		return names, err
+	})
+}
+
+// Tombstone says that the owner of Directory has deleted the match with Key.
+type Tombstone struct {
+	Directory string
+	Key       cluster.MatchKey
+}
+
+// ListTombstones returns those of all directories for the matches that were created under id.
+func (b *Bucket) ListTombstones(ctx context.Context, id string) (tombstones []Tombstone, err error) {
+	directories, err := b.ListDirectories(ctx)
+	if err != nil || protocol.ValidateMatchID(id) != nil {
+		return nil, err
+	}
+	names, err := b.listInDirectories(ctx, directories, tombstonePrefix+id+separator)
+	for index, directory := range directories {
+		for _, name := range names[index] {
+			tombstones = append(tombstones, Tombstone{directory, parseNameKey(directory+tombstonePrefix, name)})
+		}
+	}
+	return tombstones, err
 }
 
 // readRecord returns nil if the match is deleted.
@@ -85,12 +115,14 @@ func (b *Bucket) readRecord(ctx context.Context, directory string, key cluster.M
 
 // HasTombstone reports whether this cluster, or the owner of one of directories, has deleted the match.
 func (b *Bucket) HasTombstone(ctx context.Context, key cluster.MatchKey, directories ...string) (bool, error) {
-	for _, directory := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(b.listOwned(), directories)))) {
-		if isDeleted, err := b.hasObject(ctx, formatKeyPrefix(directory, tombstonePrefix, key)); isDeleted || err != nil {
-			return isDeleted, err
-		}
+	directories = slices.Compact(slices.Sorted(slices.Values(slices.Concat(b.listOwned(), directories))))
+	results, err := MapDirectories(directories, func(directory string) (bool, error) {
+		return b.hasEmptyObject(ctx, formatKeyPrefix(directory, tombstonePrefix, key))
+	})
+	if slices.Contains(results, true) {
+		return true, nil
 	}
-	return false, nil
+	return false, err
 }
 
 // ListIDs returns, in order, the original IDs in directory that start with prefix and follow after. It reads limit names,
@@ -185,4 +217,13 @@ func (b *Bucket) ListEnds(ctx context.Context, directory, after string, limit in
 		next = ends[len(ends)-1].Cursor
 	}
 	return ends, next, err
+}
+
+// ListOwners returns the arguments of PutOwner for directory.
+func (b *Bucket) ListOwners(ctx context.Context, directory string) ([]string, error) {
+	names, _, err := b.Client.ListNames(ctx, directory+ownerPrefix, "", math.MaxInt)
+	for index, name := range names {
+		names[index] = strings.TrimPrefix(name, directory+ownerPrefix)
+	}
+	return names, err
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
@@ -53,6 +54,39 @@ func (b *Bucket) PutRecord(ctx context.Context, match Record) error {
 		return nil
 	}
 	return b.deleteSelected(ctx, formatEndPrefix(directory, key, match.EndedAt), func(name string) bool { return name < endName })
+}
+
+// PutOwner must precede the first PutRecord in directory whose Record.OwnershipID is id.
+func (b *Bucket) PutOwner(ctx context.Context, directory, id string) error {
+	return b.Client.PutObject(ctx, directory+ownerPrefix+id, nil)
+}
+
+// DeleteLateUploads reads the names of up to limit uploads in directory that follow after, and removes those of deleted
+// matches. A server can execute a write after its writer has given up. next is empty after the last upload.
+func (b *Bucket) DeleteLateUploads(ctx context.Context, directory, after string, limit int) (next string, err error) {
+	uploadStart, tombstoneStart := directory+framesPrefix, directory+tombstonePrefix
+	uploads, hasMore, err := b.Client.ListNames(ctx, uploadStart, after, limit)
+	if err != nil || len(uploads) == 0 {
+		return "", err
+	} else if hasMore {
+		next = uploads[len(uploads)-1]
+	}
+	// Both kinds have the same order, so tombstones only needs to reach the current upload.
+	var tombstones []string
+	for hasMore = true; len(uploads) > 0; uploads = uploads[1:] {
+		key := parseNameKey(uploadStart, uploads[0])
+		name := formatKeyPrefix(directory, tombstonePrefix, key)
+		if key != "" && hasMore && (len(tombstones) == 0 || tombstones[len(tombstones)-1] < name) {
+			tombstones, hasMore, err = b.Client.ListNames(ctx, tombstoneStart, strings.TrimSuffix(name, separator), limit)
+		}
+		if _, isDeleted := slices.BinarySearch(tombstones, name); err == nil && isDeleted {
+			err = b.Client.DeleteObject(ctx, uploads[0])
+		}
+		if err != nil {
+			return after, err
+		}
+	}
+	return next, nil
 }
 
 // DeleteOtherUploads frees what failed or repeated uploads of the match with key have left beside object.
