@@ -14,3 +14,5 @@ the estimate, because [real estimates](../decisions/policer-detection.md#a-polic
 
 **Cost.** A real policer under smooth traffic is filled once more, as in BP5. With 20 matches behind 100 Mbit/s and no second relay, the test admitted about 12 viewers and shed them again.
 They missed 412 frames, and the earlier viewers none. With one match, the losses of keyframes kept the test from starting. `--max-egress-mbps` avoids it.
+
+**Without witnesses.** With only the phones, the relay still inferred a limit, and later admitted all 100 viewers. The last waited 22 s, because the steps need viewers who fill them.

@@ -16,3 +16,13 @@ A reservation has two rates. The peak rate decides admission to the uplink. The 
 | The peak rate for the CPU too | A third of the main job's viewers are weak, so relays would refuse viewers who fit. A busy relay also has batching in reserve, and a link has nothing |
 | Limit a recovered viewer's layers until its full rate fits | It wastes no capacity, but a viewer with a fast link would then miss frames, and the scheduler needs a further limit |
 | Every match reserves its keyframes' burst | Those of different matches seldom coincide, so many matches with long GOPs would reserve a multiple of their need |
+
+## Effect on other workloads
+
+One run each, on eight cores without pinning, and far below the CPU's capacity. No viewer was refused, and no fast viewer missed a frame.
+
+| Scenario | Longest freeze of a fast viewer before, ms | After |
+|---|---|---|
+| `main_job` with 800 fast and 400 weak viewers | 589 | 265 |
+| `relay_failover` with 600 and 300 | 717 | 810 |
+| `tight_failover`, both at once, so that both missed its limit of 1,000 | 1,461 | 1,175 |
