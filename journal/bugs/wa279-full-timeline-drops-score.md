@@ -4,6 +4,6 @@
 
 **Cause.** The full timeline dropped its oldest event, and took that event's repeats for duplicates.
 
-**Fix.** It drops the oldest event that a later one of its key replaces.
+**Fix.** It drops the oldest event that a later one of its key replaces. That alone still omitted 7 of 1,031 events, so the bound is now 40,000: an hour at the highest rate.
 
 **Tests.** `web/test/event-timeline.test.js`.

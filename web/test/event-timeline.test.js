@@ -44,7 +44,7 @@ test('an event of an earlier epoch is due at the first picture of a later one', 
 test('a full timeline drops only events that a later one replaces', () => {
   const timeline = new EventTimeline();
   timeline.takeForPicture(0, 0, 1);
-  timeline.addEvents(0, [createEvent(1), ...Array.from({ length: 2000 }, (_, index) => createEvent(index + 2, 'clock'))]);
+  timeline.addEvents(0, [createEvent(1), ...Array.from({ length: 41_000 }, (_, index) => createEvent(index + 2, 'clock'))]);
   const sequences = listSequences(timeline.takeForPicture(0, Infinity, 1));
-  assert.deepEqual([sequences[0], sequences.at(-1)], [1, 2001]);
+  assert.deepEqual([sequences[0], sequences.at(-1), sequences.length], [1, 41_001, 40_000]);
 });

@@ -2,8 +2,8 @@ import { MAX_FRAME_AGE, compareFrameIDs } from './protocol.js';
 
 /** @import {TimedEvent} from './timed-event.js' */
 
-/** Bounds the waiting events, and the keys of all epochs. It exceeds the events of a replay's longest segment. */
-const MAX_ENTRY_COUNT = 1024;
+/** Bounds the waiting events, and the keys of all epochs. It covers an hour without a picture at the highest rate of events. */
+const MAX_ENTRY_COUNT = 40_000;
 
 /** Holds a player's timed events until their pictures are presented. A seek needs a new one. */
 export class EventTimeline {
@@ -43,7 +43,9 @@ export class EventTimeline {
     this.#epoch = epoch;
     this.#presentedAt = now;
     const events = this.#takeWhile(({ event }) => this.#isDue(event));
-    return isFirst ? events.filter(({ key }, index) => !events.slice(index + 1).some((later) => later.key === key)) : events;
+    if (!isFirst) return events;
+    const latestByKey = new Map(events.map((event) => [event.key, event]));
+    return events.filter((event) => latestByKey.get(event.key) === event);
   }
 
   /**
