@@ -10,4 +10,4 @@
 
 **Rejected.** Reading the last segment needs the `replay` scope. Keeping the last 16 event frames for good would give joiners replaced values.
 
-**Cost.** One more frame for each key in a match. A viewer that has no connection left when the match ends is refused with `match_ended`, and gets no event.
+**Cost.** One more frame for each key in a match. WA330 remains for a viewer without a connection.

@@ -1,0 +1,10 @@
+# WA330: A viewer that returns long after the end lacks the final events
+
+**Found** while checking the fix of WA277, in Chromium against real nodes. A paused player's relay was killed, and the match ended. The player got the final score
+when it resumed at once, and ended with the old one when it resumed 40 s later.
+
+**Cause.** The final events exist only in the rings of origins and relays, which release an unused match. This is by reading.
+
+**Open.** A client could read the recording's last segment, but only with the `replay` scope. A fix for every viewer needs the relay to read the events from the archive. Neither was built.
+
+**Test.** `TestKnownBugWA330ViewerThatReturnsLongAfterTheEndLacksTheFinalEvents`.
