@@ -6,7 +6,7 @@
 
 **Fix.** `Resubscribe` replaces all connections and keeps the cursor. The Go viewer calls it when the subject or the scopes change. The player calls it for a new subject, and reloads for other scopes, so that its picture moves to the other stream at once. An assigned token is passed to the worker at once.
 
-**Tests.** `web/test/player.test.js`, `live-source.test.js` and `TestViewerFollowsTheScopesAndSubjectOfItsRenewedToken`. In Chromium against real nodes, 7 of 7 players followed the wrong token before, and none after. The longest freeze at a change of subject was 112 ms at 10 fps.
+**Tests.** `web/test/player.test.js`, `live-source.test.js` and `TestViewerFollowsTheScopesAndSubjectOfItsRenewedToken`. In Chromium against real nodes, 6 of 6 players followed the wrong token before, and none after. The longest freeze at a change of subject was 112 ms at 10 fps.
 
 **Rejected.** A reload for every change is simpler, but a backend that gives anonymous visitors a random subject would restart them at each renewal.
 
