@@ -13,5 +13,5 @@ reader that expects a keyframe first.
 
 **Cost.** One query of the index for each range with audio, and a further GOP in the affected ranges.
 
-**What remains.** A relay's `recording.mp4` and seekable `recording.webm` are still cut by sequence at both ends. Another cut would move the bytes of existing files,
+**What remains.** A relay's `recording.mp4` and `recording.webm` are still cut by sequence. Another cut would move the bytes of existing files,
 and so corrupt a download that continues across the upgrade ([WA51](wa51-download-across-upgrade.md)). `tuvalo replay` writes the whole range.

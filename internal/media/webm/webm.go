@@ -171,8 +171,15 @@ func (w *Writer) addBlock(track byte, fileTime time.Duration, data []byte, isKey
 
 // Flush ends the cluster and writes it, after which the file is playable.
 func (w *Writer) Flush() error {
+	return w.writeCluster(int64(len(w.cluster) - len(clusterID) - longSizeLength))
+}
+
+// FinishStream is the last Flush of a file without an index. The cluster has no size, so the rest of a longer file can be appended.
+func (w *Writer) FinishStream() error { return w.writeCluster(unknownSize) }
+
+func (w *Writer) writeCluster(size int64) error {
 	if w.err == nil && len(w.cluster) > 0 {
-		appendElementHeader(w.cluster[:0], clusterID, int64(len(w.cluster)-len(clusterID)-longSizeLength))
+		appendElementHeader(w.cluster[:0], clusterID, size)
 		_, w.err = w.output.Write(w.cluster)
 		w.offset += int64(len(w.cluster))
 	}

@@ -139,7 +139,7 @@ func (e *exchange) writeDocument(contentType string, content *document) {
 		body = content.getCompressed()
 		header.Set("Content-Encoding", "gzip")
 	}
-	header.Add("Vary", "Accept-Encoding")
+	header.Set("Vary", strings.Join(append(header.Values("Vary"), "Accept-Encoding"), ", ")) // nginx 1.22 obeys only the last line
 	header.Set("Content-Type", contentType)
 	e.writeBody(body)
 }

@@ -115,6 +115,11 @@ func (e *exchange) writeMessages(ctx context.Context, w http.ResponseWriter, pla
 	if err != nil {
 		return err
 	}
+	if planned.firstSequence > 1 && writer.hasAudio {
+		if planned.firstSequence, err = planned.findAudioStart(ctx); err != nil {
+			return err
+		}
+	}
 	w.Header().Set("Content-Type", protocol.ReplayContentType)
 	// The ignored errors mean that the client has disconnected.
 	_ = writer.writeMessage(&planned.info)

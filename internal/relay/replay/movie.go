@@ -213,6 +213,9 @@ func (e *exchange) serveRange(file io.ReaderAt, size int64, ignoresRange bool) {
 	if ignoresRange || strings.Contains(e.request.Header.Get("Range"), ",") {
 		e.request.Header.Del("Range")
 	}
+	if ignoresRange { // or a cache would cut the range from this answer
+		e.writer.Header().Set("Cache-Control", "no-store")
+	}
 	http.ServeContent(e.writer, e.request, "", time.Time{}, io.NewSectionReader(file, 0, size))
 }
 

@@ -24,12 +24,6 @@ func (p *plan) streamEpochs(ctx context.Context, output sink) error {
 	if p.requested.from > p.info.Start.Duration() {
 		expectedEpoch = p.epochs[p.firstIndex].Epoch
 	}
-	if firstSequence > 1 && output.acceptsKind(protocol.Audio) {
-		var err error
-		if firstSequence, err = p.findAudioStart(ctx); err != nil {
-			return err
-		}
-	}
 	for _, epoch := range p.epochs[p.firstIndex:] {
 		if err := p.skipEpochs(expectedEpoch, epoch.Epoch-1, output); err != nil {
 			return err

@@ -10,13 +10,16 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// webMWriter is the fileSink for the recording.webm of an unfinished match.
+// webMWriter is the fileSink for the recording.webm of an unfinished match. Its frames have the offsets
+// that they will have in the webMFile, from which a client may continue the download.
 type webMWriter struct {
 	output io.Writer
 	// end is the timestamp of the last frame.
 	end    time.Duration
 	config protocol.StreamConfig
 	writer *webm.Writer
+	// segments are the listed ones that the writer has not passed. Each ends a cluster.
+	segments []protocol.Segment
 }
 
 func (*webMWriter) acceptsKind(kind protocol.FrameKind) bool {
@@ -34,6 +37,10 @@ func (w *webMWriter) writeFrame(frame *protocol.Frame) (err error) {
 			return err
 		}
 	}
+	for len(w.segments) > 0 && frame.Compare(getLastFrame(w.segments[:1])) > 0 {
+		w.segments = w.segments[1:]
+		_ = w.writer.Flush() // WriteFrame returns the error
+	}
 	return w.writer.WriteFrame(w.config, frame)
 }
 
@@ -43,7 +50,7 @@ func (w *webMWriter) finishFile() error {
 	if w.writer == nil {
 		return nil
 	}
-	return w.writer.Flush()
+	return w.writer.FinishStream()
 }
 
 func (e *exchange) writeWebM(ctx context.Context, w http.ResponseWriter, planned *plan) error {
@@ -56,8 +63,12 @@ func (e *exchange) writeWebM(ctx context.Context, w http.ResponseWriter, planned
 			return err
 		}
 	}
+	view, err := e.getSnapshot(ctx, 0)
+	if err != nil {
+		return err
+	}
 	end := min(planned.requested.to, planned.info.End.Duration())
 	return e.streamFile(ctx, w, planned, fileType{webm.Extension, webm.ContentType, func(output io.Writer) fileSink {
-		return &webMWriter{output: output, end: end}
+		return &webMWriter{output: output, end: end, segments: view.settled}
 	}})
 }
