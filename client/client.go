@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -45,7 +46,7 @@ type Client struct {
 	options Options
 	// ticketClient sends ticket requests, replayClient those for recordings and lists, and priorityClient all others.
 	ticketClient, replayClient, priorityClient *http.Client
-	coordinators                               *httpapi.ServerList
+	coordinators                               atomic.Pointer[httpapi.ServerList]
 	// sharesTickets is true during a join in one connection, and after one that did not get its frames there. Other
 	// viewers then use ticketClient, whose connections cost a server no further handshake.
 	sharesTickets atomic.Bool
@@ -53,33 +54,44 @@ type Client struct {
 
 // New returns a client. It makes no connection yet.
 func New(options Options) (*Client, error) {
-	if len(options.Coordinators) == 0 {
-		return nil, errors.New("at least one coordinator URL is required")
-	}
 	if err := protocol.ValidateSite(options.Site); err != nil {
 		return nil, err
 	}
-	addresses := make([]string, len(options.Coordinators))
-	for index, address := range options.Coordinators {
-		parsed, err := url.Parse(address)
-		if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
-			return nil, fmt.Errorf("coordinator URL %q must have the form http://HOST:PORT or https://HOST:PORT", address)
-		}
-		addresses[index] = strings.TrimRight(address, "/")
-	}
-	options.Coordinators = addresses
 	// net/http adds HTTP/2 to its configuration, which WebSocket connections must not offer.
 	priorityTLS := cmp.Or(options.TLS.Clone(), new(tls.Config))
 	priorityTLS.NextProtos = []string{"http/1.1", protocol.PriorityALPN}
 	c := &Client{
-		options: options, coordinators: httpapi.NewRandomServerList(addresses), priorityClient: httpapi.NewResettingClient(priorityTLS),
+		options: options, priorityClient: httpapi.NewResettingClient(priorityTLS),
 		ticketClient: httpapi.NewClient(options.TLS.Clone()), replayClient: httpapi.NewClient(options.TLS.Clone()),
+	}
+	if err := c.SetCoordinators(options.Coordinators); err != nil {
+		return nil, err
 	}
 	c.ticketClient.Transport.(*http.Transport).MaxConnsPerHost = maxTicketConnections
 	for _, httpClient := range []*http.Client{c.ticketClient, c.replayClient, c.priorityClient} {
 		proxy.ConfigureTransport(httpClient.Transport.(*http.Transport))
 	}
 	return c, nil
+}
+
+// SetCoordinators replaces Options.Coordinators for later requests, including those of running publishers and viewers.
+// After an error the previous URLs remain.
+func (c *Client) SetCoordinators(urls []string) error {
+	if len(urls) == 0 {
+		return errors.New("at least one coordinator URL is required")
+	}
+	addresses := make([]string, len(urls))
+	for index, address := range urls {
+		parsed, err := url.Parse(address)
+		if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+			return fmt.Errorf("coordinator URL %q must have the form http://HOST:PORT or https://HOST:PORT", address)
+		}
+		addresses[index] = strings.TrimRight(address, "/")
+	}
+	if current := c.coordinators.Load(); current == nil || !slices.Equal(current.URLs, addresses) {
+		c.coordinators.Store(httpapi.NewRandomServerList(addresses))
+	}
+	return nil
 }
 
 func (c *Client) newDriver() *transport.Driver {
@@ -158,7 +170,7 @@ func (c *Client) sendWithRetries(ctx context.Context, method, path, match string
 func (c *Client) sendWithToken(ctx context.Context, method, path, token string, body []byte, shouldRetry func(error) bool) (*http.Response, error) {
 	var response *http.Response
 	err := retryRequest(ctx, retryInterval, shouldRetry, func() (err error) {
-		response, err = c.sendToAny(ctx, c.coordinators, method, path, token, body) //nolint:bodyclose // the caller closes it
+		response, err = c.sendToAny(ctx, c.coordinators.Load(), method, path, token, body) //nolint:bodyclose // the caller closes it
 		return err
 	})
 	return response, err
@@ -176,7 +188,7 @@ func (c *Client) postAction(ctx context.Context, match, action string, result an
 }
 
 func (c *Client) postWithToken(ctx context.Context, match, action, token string, result any) error {
-	return c.postToServers(ctx, c.coordinators, match, action, token, result)
+	return c.postToServers(ctx, c.coordinators.Load(), match, action, token, result)
 }
 
 func (c *Client) postToServers(ctx context.Context, servers *httpapi.ServerList, match, action, token string, result any) error {

@@ -45,7 +45,7 @@ func (h *viewerHandler) joinAtServer(ctx context.Context, c *Client, match strin
 	if c.sharesTickets.Swap(true) {
 		return false
 	}
-	result, serverURL := make(chan *protocol.JoinAnswer, 1), c.coordinators.GetPreferredURL()
+	result, serverURL := make(chan *protocol.JoinAnswer, 1), c.coordinators.Load().GetPreferredURL()
 	h.driver.Do(func(now time.Duration) {
 		h.joinAnswer = result
 		h.session.Join(now, h.driver, serverURL, match, c.options.Site)
@@ -53,7 +53,7 @@ func (h *viewerHandler) joinAtServer(ctx context.Context, c *Client, match strin
 	select {
 	case answer := <-result:
 		if answer == nil {
-			c.coordinators.AvoidURL(serverURL)
+			c.coordinators.Load().AvoidURL(serverURL)
 			return false
 		}
 		c.sharesTickets.Store(!answer.IsServing)

@@ -24,7 +24,7 @@ func newTestClient(t *testing.T, handlers ...http.HandlerFunc) *Client {
 		options.Coordinators = append(options.Coordinators, server.URL)
 	}
 	c := testenv.Must(New(options))(t)
-	c.coordinators = &httpapi.ServerList{URLs: options.Coordinators}
+	c.coordinators.Store(&httpapi.ServerList{URLs: options.Coordinators})
 	return c
 }
 

@@ -66,7 +66,7 @@ func TestWaitingViewerOutlastsTwoCoordinatorsThatAreDown(t *testing.T) {
 	}))
 	t.Cleanup(survivor.Close)
 	viewerClient := testenv.Must(New(Options{Coordinators: []string{survivor.URL}}))(t)
-	viewerClient.coordinators.URLs = []string{survivor.URL, down.URL, down.URL}
+	viewerClient.coordinators.Load().URLs = []string{survivor.URL, down.URL, down.URL}
 	viewerClient.sharesTickets.Store(true) // so that the first request is one for a ticket
 	testenv.Must(viewerClient.Watch(t.Context(), "m", WatchOptions{Wait: true}))(t).Close()
 }

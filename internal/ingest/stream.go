@@ -93,6 +93,9 @@ func (s *server) serveStream(ctx context.Context, c *connection, request rtmp.Re
 		return err
 	}
 	defer clusterClient.Close()
+	followCtx, stopFollowing := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopFollowing()
+	go followCoordinators(followCtx, clusterClient, s.listCoordinatorURLs)
 	if err := waitUntilPublishable(ctx, clusterClient, match); err != nil || c.AcceptStream() != nil {
 		return err
 	}
@@ -100,6 +103,13 @@ func (s *server) serveStream(ctx context.Context, c *connection, request rtmp.Re
 		return fmt.Errorf("match %s: %w", match, classifyError(err))
 	}
 	return nil
+}
+
+// followCoordinators runs until ctx ends. A stream can outlast the public addresses of all coordinators.
+func followCoordinators(ctx context.Context, clusterClient *client.Client, listURLs func() []string) {
+	for wait.Sleep(ctx, time.Second) == nil {
+		_ = clusterClient.SetCoordinators(listURLs()) // a view without coordinators leaves the previous ones
+	}
 }
 
 // waitUntilPublishable precedes the first frame. An encoder shows a refusal only then, and a first
