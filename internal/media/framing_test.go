@@ -118,3 +118,13 @@ func TestWebMKeepsTheAspectRatioAndTheOrientation(t *testing.T) {
 		testenv.RequireErrorContains(t, webm.CheckConfig(frames[0].Config, config), "aspect ratio")
 	}
 }
+
+func TestOpusWithAnEmptySequenceStartIsStereo(t *testing.T) {
+	_, audio, warnings := readTracks(t, bytes.NewReader(mediatest.BuildFLV([]mediatest.FLVTag{
+		{Type: mediatest.FLVVideo, Body: mediatest.FLVKeyframe}, {Type: mediatest.FLVAudio, Body: "\x90Opus"},
+		{Type: mediatest.FLVAudio, Body: "\x91Opus\xfc\xff\xfe"},
+	})))
+	if len(audio) != 1 || audio[0].Config.Audio.ChannelCount != 2 || warnings != "" {
+		t.Errorf("read %+v, with warnings %q", audio, warnings)
+	}
+}

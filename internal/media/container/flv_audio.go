@@ -25,6 +25,8 @@ type flvAudio struct {
 	unusableErr error
 	// isFormatInBand is true while format is that of ADTS headers, for lack of a configuration.
 	isFormatInBand bool
+	// hasEmptyConfiguration is true after one without data, which Opus needs only for over two channels.
+	hasEmptyConfiguration bool
 	// hasUnsupportedCodec limits the warnings, because each part of a tag can name another codec.
 	hasUnsupportedCodec bool
 }
@@ -80,8 +82,11 @@ func (a *flvAudio) convertPart(input stream, part flvPart) Packet {
 	case parse == nil, isConfiguration && len(part.data) == 0 && a.format != nil:
 	case isConfiguration:
 		a.format, a.unusableErr = parse(part.data)
-		a.trackID, a.isFormatInBand = part.trackID, false
+		a.trackID, a.isFormatInBand, a.hasEmptyConfiguration = part.trackID, false, len(part.data) == 0
 		return Packet{Audio: a.format}
+	case a.format == nil && a.hasEmptyConfiguration && part.codecTag == "Opus":
+		a.format, a.unusableErr = codec.NewOpusFormat(2, nil) // a stereo decoder also takes mono packets
+		return Packet{Audio: a.format, Data: bytes.Clone(part.data)}
 	case (a.format == nil || a.isFormatInBand) && part.codecTag == "mp4a" && codec.HasADTSHeader(part.data):
 		format, _, err := codec.ParseADTS(part.data)
 		if err != nil {
