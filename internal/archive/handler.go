@@ -62,7 +62,8 @@ func (s *server) newHandler(ctx context.Context) http.Handler {
 	addRoute("POST "+nodeapi.KeyframePath, newTieredHandler(s, s.findKeyframe, (*object.Reader).FindKeyframe), cluster.RoleRelay)
 	addRoute("POST "+nodeapi.KeyframeListPath, newTieredHandler(s, s.listKeyframes, (*object.Reader).ListKeyframes),
 		cluster.RoleRelay, cluster.RoleCoordinator)
-	addRoute("POST "+nodeapi.SamplesPath, newTieredHandler(s, s.listSamples, (*object.Reader).ListSamples), cluster.RoleRelay)
+	addRoute("POST "+nodeapi.SamplesPath, newTieredHandler(s, s.listSamples, (*object.Reader).ListSamples),
+		cluster.RoleRelay, cluster.RoleCoordinator)
 	addRoute("POST "+nodeapi.BitratePath, newTieredHandler(s, s.measureBitrates, (*object.Reader).GetVariant), cluster.RoleCoordinator)
 	addRoute("POST "+nodeapi.ObjectPath, newJSONHandler(s.describeObject), cluster.RoleCoordinator, cluster.RoleRelay)
 	addRoute("POST "+nodeapi.UploadPath, newJSONHandler(s.newUploadHandler(ctx)), cluster.RoleCoordinator)

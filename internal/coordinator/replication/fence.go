@@ -106,7 +106,7 @@ func (d *Driver) FenceEpoch(ctx context.Context, match store.Match) (last protoc
 	for _, epoch := range match.Decision.Epochs {
 		last = max(last, epoch.LastTimestamp)
 	}
-	if err != nil {
+	if last = max(last, d.findLastPresentation(ctx, match.Key(), &union, result.replicas)); err != nil {
 		return last, err
 	} else if union.GetEpoch(match.Epoch).Ended {
 		return last, protocol.Errorf(protocol.CodeMatchEnded, "the encoder of epoch %d ended match %q", match.Epoch, match.Match)
