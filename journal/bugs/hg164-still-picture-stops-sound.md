@@ -9,5 +9,3 @@
 **Tests.** `TestSoundAndEventsContinueAfterAnOutageDuringAStillPicture` on seeded uplinks, and `publisher_still_picture.txt`. In Chromium, both triggers left no silence from 5 s after the fault.
 
 **Failed attempt.** The first JavaScript version trimmed its buffer also when it appended no repeat. The random comparison with Go found that. It also skipped at once, which added repeats after every stall of an encoder.
-
-**Not changed.** While pictures continue, sound still waits for the keyframe, which is long for an encoder that ignores requests.

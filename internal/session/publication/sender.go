@@ -20,6 +20,8 @@ const (
 	liveWindow = 700 * time.Millisecond
 	// stillPictureTimeout lets an encoder that resumes from a stall emit its keyframe before the other tracks skip.
 	stillPictureTimeout = 250 * time.Millisecond
+	// keyframeTimeout replaces it while pictures continue. It exceeds protocol.MinKeyframeSpacing.
+	keyframeTimeout = 600 * time.Millisecond
 	// backfillDelay is the queueing delay that backfill may add to live frames.
 	backfillDelay = 50 * time.Millisecond
 )
@@ -68,8 +70,8 @@ type sender struct {
 	// isLate is true while live frames wait for a keyframe to skip to.
 	isLate        bool
 	needsKeyframe bool
-	// stillSince is when late frames began to wait without a recent picture, or transport.Never.
-	stillSince time.Duration
+	// waitingSince is when late frames began to wait only for a keyframe, or transport.Never.
+	waitingSince time.Duration
 	// needsRepeats is true if the latest sendFrames found late frames that no keyframe's repeats will replace.
 	needsRepeats bool
 
@@ -82,7 +84,7 @@ type sender struct {
 
 func newSender(now time.Duration, link *originLink, buffer *resendBuffer, receivedThrough uint32) *sender {
 	s := &sender{link: link, buffer: buffer, activatedAt: now, startByteCount: link.receipt.ByteCount, windowStart: math.MinInt64}
-	s.stillSince = transport.Never
+	s.waitingSince = transport.Never
 	s.liveThrough = min(link.receipt.DeliveredThrough, buffer.droppedThrough+uint32(len(buffer.frames)))
 	s.receivedThrough = max(receivedThrough, s.liveThrough)
 	s.inheritedThrough = s.receivedThrough
@@ -160,8 +162,8 @@ func (s *sender) skipLateFrames(now time.Duration, keyframe keyframeTarget, fina
 	pending := s.buffer.listFramesAfter(position)
 	s.isLate = position < s.buffer.droppedThrough || len(pending) > 0 && s.getArrivalAge(now, pending[0].CaptureTime) > maxLiveAge
 	s.isLate = s.isLate && (finalRepeat == 0 || position+1 < finalRepeat)
-	stillSince := s.stillSince
-	s.stillSince, s.needsRepeats = transport.Never, false
+	waitingSince := s.waitingSince
+	s.waitingSince, s.needsRepeats = transport.Never, false
 	if !s.isLate {
 		return
 	}
@@ -175,27 +177,29 @@ func (s *sender) skipLateFrames(now time.Duration, keyframe keyframeTarget, fina
 	case finalRepeat > s.liveThrough:
 		s.skipToFrame(finalRepeat)
 	case len(s.inFlight) == 0:
-		s.skipDuringStillPicture(now, stillSince)
+		s.skipWithoutKeyframe(now, waitingSince)
 	}
 }
 
-// skipDuringStillPicture lets audio and events continue, unless a recent picture shows that a keyframe can follow.
-func (s *sender) skipDuringStillPicture(now, stillSince time.Duration) {
+// skipWithoutKeyframe lets audio and events continue if the keyframe does not come. Relays drop the pictures that then lack a reference.
+func (s *sender) skipWithoutKeyframe(now, waitingSince time.Duration) {
 	var target uint32
+	timeout := stillPictureTimeout
 	for _, frame := range slices.Backward(s.buffer.listFramesAfter(s.liveThrough)) {
 		age := s.getArrivalAge(now, frame.CaptureTime)
 		if age > maxLiveAge {
 			break
 		}
 		if frame.Kind.IsVideo() {
-			return
-		}
-		if age <= maxLiveAge/2 {
+			timeout = keyframeTimeout
+		} else if age <= maxLiveAge/2 {
 			target = frame.Sequence
 		}
 	}
-	s.stillSince = min(stillSince, now)
-	if s.needsRepeats = now >= s.stillSince+stillPictureTimeout; s.needsRepeats && target > 0 {
+	if s.waitingSince = min(waitingSince, now); now < s.waitingSince+timeout {
+		return
+	}
+	if s.needsRepeats = timeout == stillPictureTimeout; target > 0 {
 		s.skipToFrame(target)
 	}
 }

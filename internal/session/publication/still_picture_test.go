@@ -88,3 +88,22 @@ func TestEventsWithoutAKeyframeAreReportedAsUnsaved(t *testing.T) {
 		t.Errorf("the result is %v; expected one unsaved frame", err)
 	}
 }
+
+func TestSoundContinuesAfterAnOutageAlthoughNoKeyframeFollows(t *testing.T) {
+	runOnRandomUplinks(t, func(t *testing.T, random *rand.Rand, config tcplink.Config) {
+		m, outageEnd, _ := startOutageModel(t, random, config)
+		for m.Now < outageEnd+10*time.Second {
+			m.runUntil(m.Now + audioPacketDuration)
+			for _, kind := range []protocol.FrameKind{protocol.T0, protocol.Audio} {
+				header := protocol.FrameHeader{Kind: kind, Timestamp: m.Now, CaptureTime: m.Now}
+				testenv.Must(m.session.WriteFrame(m.Now, protocol.Frame{FrameHeader: header, Payload: modelPayload[:100]}))(t)
+			}
+		}
+		newest := m.session.cursor.Audio.Sequence
+		m.runUntil(m.Now + time.Second)
+		if live := m.findNewestLiveFrame(protocol.Audio); live != newest {
+			t.Errorf("the newest live audio frame is %d; expected %d", live, newest)
+		}
+		testenv.RequireNoError(t, m.endMatch(time.Minute))
+	})
+}

@@ -14,6 +14,8 @@ const MAX_LIVE_AGE = MAX_FRAME_AGE - 200 * MILLISECOND;
 const LIVE_WINDOW = 700 * MILLISECOND;
 /** Lets an encoder that resumes from a stall emit its keyframe before the other tracks skip. */
 const STILL_PICTURE_TIMEOUT = 250 * MILLISECOND;
+/** Replaces it while pictures continue. It exceeds MIN_KEYFRAME_SPACING. */
+const KEYFRAME_TIMEOUT = 600 * MILLISECOND;
 /** The queueing delay that backfill may add to live frames. */
 const BACKFILL_DELAY = 50 * MILLISECOND;
 
@@ -35,8 +37,8 @@ export class FrameSender {
   #windowStart = -Infinity;
   #isLate = false;
   #needsKeyframe = false;
-  /** When late frames began to wait without a recent picture. */
-  #stillSince = Infinity;
+  /** When late frames began to wait only for a keyframe. */
+  #waitingSince = Infinity;
   /** The next chunk to backfill. */
   #backfill = { sequence: 0, offset: 0, captureTime: 0 };
   #backfillEndOffset = 0;
@@ -131,8 +133,8 @@ export class FrameSender {
     const pending = this.#buffer.getFrameAfter(position);
     this.#isLate = position < this.#buffer.droppedThrough || this.#getArrivalAge(now, pending?.capture_time ?? now) > MAX_LIVE_AGE;
     this.#isLate &&= finalRepeat === 0 || position + 1 < finalRepeat;
-    const stillSince = this.#stillSince;
-    [this.#stillSince, this.needsRepeats] = [Infinity, false];
+    const waitingSince = this.#waitingSince;
+    [this.#waitingSince, this.needsRepeats] = [Infinity, false];
     if (!this.#isLate) return;
     this.#needsKeyframe = true;
     // TCP needs half of the time that the encoder has left to regain its rate.
@@ -143,23 +145,27 @@ export class FrameSender {
     } else if (finalRepeat > this.#liveThrough) {
       this.#skipToFrame(finalRepeat);
     } else if (this.#inFlight.length === 0) {
-      this.#skipDuringStillPicture(now, stillSince);
+      this.#skipWithoutKeyframe(now, waitingSince);
     }
   }
 
-  /** Lets audio and events continue, unless a recent picture shows that a keyframe can follow. @param {number} now @param {number} stillSince */
-  #skipDuringStillPicture(now, stillSince) {
+  /**
+   * Lets audio and events continue if the keyframe does not come. Relays drop the pictures that then lack a reference.
+   * @param {number} now @param {number} waitingSince
+   */
+  #skipWithoutKeyframe(now, waitingSince) {
     const { frames } = this.#buffer;
-    let target = 0;
+    let [target, timeout] = [0, STILL_PICTURE_TIMEOUT];
     for (let index = frames.length - 1; frames[index]?.sequence > this.#liveThrough; index--) {
       const age = this.#getArrivalAge(now, frames[index].capture_time);
       if (age > MAX_LIVE_AGE) break;
-      if (isVideo(frames[index].kind)) return;
-      if (age <= MAX_LIVE_AGE / 2) target = frames[index].sequence;
+      if (isVideo(frames[index].kind)) timeout = KEYFRAME_TIMEOUT;
+      else if (age <= MAX_LIVE_AGE / 2) target = frames[index].sequence;
     }
-    this.#stillSince = Math.min(stillSince, now);
-    this.needsRepeats = now >= this.#stillSince + STILL_PICTURE_TIMEOUT;
-    if (this.needsRepeats && target > 0) this.#skipToFrame(target);
+    this.#waitingSince = Math.min(waitingSince, now);
+    if (now < this.#waitingSince + timeout) return;
+    this.needsRepeats = timeout === STILL_PICTURE_TIMEOUT;
+    if (target > 0) this.#skipToFrame(target);
   }
 
   /** @param {number} sequence */
