@@ -122,8 +122,10 @@ func hasLostSchedule(ctx context.Context, adminClient *client.Client, missing ma
 	for id := range missing {
 		var match cluster.MatchRecord
 		err := adminClient.Call(ctx, http.MethodGet, "/v1/matches/"+id+"/assignment", auth.AnyMatch, &match)
-		if err != nil || !match.IsStored() {
-			return true, ctx.Err()
+		if err != nil && protocol.AsError(err).Code != protocol.CodeUnknownMatch {
+			return false, fmt.Errorf("cannot tell whether the scheduled match %q of the previous backup was played: %w", id, err)
+		} else if !match.IsStored() {
+			return true, nil
 		}
 	}
 	return false, nil

@@ -19,11 +19,18 @@ import (
 func (s *server) deleteMatch(ctx context.Context, id string, condition precondition) (version uint64, err error) {
 	for key := cluster.MatchKey(""); ; {
 		match, err := s.readIncarnation(ctx, id, key)
-		if err == nil {
+		// A full etcd cannot recall the record, or change it otherwise, so the object store's tombstone is the whole deletion.
+		isOnlyStored := errors.Is(err, store.ErrFull) && match.Revision == store.ReleasedRevision
+		if err == nil || isOnlyStored {
 			err = s.checkGuardedRevision(ctx, &match, condition, "delete")
 		}
-		if err == nil {
+		if err == nil && isOnlyStored {
+			err = s.objects.PurgeMatch(ctx, match)
+		} else if err == nil {
 			err = s.commitRefusal(ctx, match, s.deleteIdleMatch(ctx, match))
+		}
+		if err == nil && s.objects != nil {
+			err = s.objects.CheckForeignCopies(ctx, &match)
 		}
 		if !errors.Is(err, store.ErrConflict) {
 			if match.State != protocol.MatchDeleted {

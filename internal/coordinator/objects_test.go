@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"path"
 	"strings"
@@ -17,6 +18,7 @@ import (
 	"tuvalo.example/spectator/internal/objectstore/bucket"
 	"tuvalo.example/spectator/internal/testing/inventorytest"
 	"tuvalo.example/spectator/internal/testing/s3test"
+	"tuvalo.example/spectator/internal/testing/storetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
@@ -34,7 +36,7 @@ func startBucketFixture(t *testing.T, hasFlag bool) *bucketFixture {
 	objectConfig, proxy := s3test.StartInMemory(t)
 	f := &bucketFixture{Proxy: proxy, directory: bucket.NewDirectory()}
 	f.bucket = testenv.Must(bucket.Open(objectConfig, func() []string { return []string{f.directory} }))(t)
-	var config Config
+	config := Config{EtcdQuotaMiB: 8}
 	if hasFlag {
 		config.ObjectStore = objecttier.Flags{Config: objectConfig, Adopted: []string{f.directory}, UploadDelay: time.Hour}
 	}
@@ -147,4 +149,39 @@ func TestKeepCompletesAlthoughTheMoverReleasesTheRecord(t *testing.T) {
 	if stored := testenv.Must(f.bucket.FindByID(t.Context(), "final"))(t); len(stored) != 1 || !stored[0].IsKept() {
 		t.Errorf("the bucket has %+v, expected a kept match", stored)
 	}
+}
+
+func TestMovedMatchIsDeletedWhileEtcdIsFull(t *testing.T) {
+	t.Parallel()
+	f := startBucketFixture(t, true)
+	match := f.moveMatch("final")
+	storetest.FillDatabase(t, f.lastStore)
+	testenv.WaitUntil(t, testTimeout, func() error { // a lookup can time out on a busy machine
+		wasFull := errors.Is(f.lastStore.CheckWritable(), store.ErrFull) // a defragmentation can clear the alarm
+		err := f.callAPI(0, http.MethodDelete, "/v1/matches/final", nil)
+		if wasFull && errors.Is(f.lastStore.CheckWritable(), store.ErrFull) && strings.Contains(fmt.Sprint(err), "quota") {
+			t.Fatalf("the deletion returned %v", err)
+		}
+		if isDeleted := testenv.Must(f.bucket.HasTombstone(t.Context(), match.Key()))(t); !isDeleted {
+			return fmt.Errorf("the bucket has no tombstone; the deletion returned %w", err)
+		}
+		return nil
+	})
+}
+
+// After a restore of video, the cluster has moved the match again, into a new directory.
+func TestDeletionIsNotConfirmedWhileAnotherDirectoryHasTheVideo(t *testing.T) {
+	t.Parallel()
+	f := startBucketFixture(t, true)
+	match := f.moveMatch("final")
+	f.directory = bucket.NewDirectory()
+	match.Object.Directory = f.directory
+	testenv.RequireNoError(t, f.bucket.PutRecord(t.Context(), bucket.Record{MatchRecord: match.MatchRecord}))
+	testenv.WaitUntil(t, testTimeout, func() error { // until a probe has found the directory
+		err := f.callAPI(0, http.MethodDelete, "/v1/matches/final", nil)
+		if err == nil || !strings.Contains(err.Error(), "--object-store-adopt="+f.directory) {
+			return fmt.Errorf("the deletion returned %w", err)
+		}
+		return nil
+	})
 }

@@ -242,6 +242,32 @@ func TestRolledBackLiveRecordIsUnavailableDuringAnOutage(t *testing.T) {
 	f.requireRecording(moved, "a rollback")
 }
 
+// etcd has returned to the schedule. The nodes have its tombstone, and that of its broadcast unless they are other ones.
+func TestRolledBackScheduleOfAMovedMatchIsNotCancelled(t *testing.T) {
+	t.Parallel()
+	for _, hasBroadcastTombstone := range []bool{true, false} {
+		f := newMovingFixture(t)
+		moved := f.moveMatch("final")
+		if !hasBroadcastTombstone {
+			f.wipeNodes(holderIDs...)
+		}
+		for _, node := range holderIDs {
+			testenv.RequireNoError(t, f.StoreTombstones(t.Context(), node, []cluster.MatchKey{moved.Key().FormatScheduleKey()}))
+		}
+		testenv.Must(f.Store.PutMatch(t.Context(), store.Match{MatchRecord: moved.scheduled}))(t)
+		f.SetFault(s3test.SimulateShutdown)
+		f.requireImport(map[bool]string{true: "final unconfirmed", false: "final scheduled"}[hasBroadcastTombstone])
+		f.SetFault(nil)
+		testenv.WaitUntil(t, time.Minute, func() error { // a lookup can time out on a busy machine
+			if testenv.RequireNoError(t, f.ImportMatches(t.Context())); f.findMatch(moved.Key()).State == protocol.MatchScheduled {
+				return errors.New("the match is still scheduled")
+			}
+			return nil
+		})
+		f.requireRecording(moved, "a rollback")
+	}
+}
+
 // An earlier release has restored the record, and an end request has then decided that it has no frame.
 func TestExpiryCheckReplacesARecordThatHidesAKeptRecording(t *testing.T) {
 	t.Parallel()

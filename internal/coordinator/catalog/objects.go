@@ -123,16 +123,30 @@ func (b *importBatch) importStored(
 	return nil, true, err
 }
 
-// importStoredSchedule is importStored for a schedule whose ID has no record. Without an answer, the copies of
-// a schedule still count unless etcd has released its ID, because a start retires them.
+// mayHaveBroadcast reports whether an import of the schedule with key would create or cancel it. match has its ID.
+func (b *importBatch) mayHaveBroadcast(key cluster.MatchKey, match *store.Match, replicas []nodeapi.Replica) bool {
+	if _, isInBackup := b.backup[key]; match.State == "" {
+		return isInBackup || len(replicas) > 0
+	}
+	return match.State == protocol.MatchScheduled && match.Key() == key.StreamKey() && hasTombstone(replicas)
+}
+
+// importStoredSchedule is importStored for a schedule for which mayHaveBroadcast is true. Without an answer, none is
+// cancelled, and its copies still count unless etcd has released its ID, because a start retires them.
 func (b *importBatch) importStoredSchedule(
-	key cluster.MatchKey, match *store.Match, replicas []nodeapi.Replica, answer storedAnswer, stale staleKeys,
+	ctx context.Context, key cluster.MatchKey, match *store.Match, replicas []nodeapi.Replica, answer storedAnswer, stale staleKeys,
 ) (isResolved bool, err error) {
 	_, isInBackup := b.backup[key]
-	if match.RequireUnreleased(answer.Guard); answer.err != nil && isInBackup {
+	isStored := match.Revision != 0
+	switch match.RequireUnreleased(answer.Guard); {
+	case answer.err != nil && isInBackup:
 		return true, answer.err
-	} else if answer.Record == nil && !answer.IsDeleted {
-		return answer.err != nil && answer.Guard.HasID, nil
+	case answer.Record == nil && (isStored || !answer.IsDeleted):
+		return answer.err != nil && (isStored || answer.Guard.HasID), nil
+	case isStored:
+		if _, err := b.applyStored(ctx, *match, answer.Record); err != nil {
+			return true, err
+		}
 	}
 	if stale.addCopies(key, replicas); isInBackup {
 		b.countRestoredRecord(key, false, answer.IsDeleted)
@@ -183,9 +197,7 @@ func (b *importBatch) deferImport(
 		match.MatchRecord = newUnknownRecord(key)
 	}
 	copies := slices.DeleteFunc(slices.Clone(replicas), func(replica nodeapi.Replica) bool { return replica.Summary.Deleted })
-	if mergeCopies(&match, nil, copies); match.Epoch == 0 { // a schedule, of whose broadcast the nodes have only tombstones
-		return true, nil
-	}
+	mergeCopies(&match, nil, append(copies, nodeapi.Replica{})) // even a tombstone shows that a schedule has started
 	for _, replica := range replicas {
 		match.AnsweredNodes = append(match.AnsweredNodes, replica.Node)
 	}

@@ -108,8 +108,7 @@ func (b *importBatch) importSchedules(ctx context.Context, keys []cluster.MatchK
 	changesByName, stale := map[string][]store.Match{}, staleKeys{}
 	replicasByIndex := b.listReplicas(ctx, keys)
 	answers := b.findStored(ctx, keys, func(index int) bool {
-		_, isInBackup := b.backup[keys[index]]
-		return owners[index].Revision == 0 && (isInBackup || len(replicasByIndex[index]) > 0)
+		return b.mayHaveBroadcast(keys[index], &owners[index], replicasByIndex[index])
 	})
 	for index, replicas := range replicasByIndex {
 		key, match := keys[index], owners[index]
@@ -123,8 +122,8 @@ func (b *importBatch) importSchedules(ctx context.Context, keys []cluster.MatchK
 				return nil, err
 			}
 		}
-		if isMissing {
-			if isResolved, err := b.importStoredSchedule(key, &match, replicas, answers[index], stale); err != nil {
+		if b.mayHaveBroadcast(key, &match, replicas) {
+			if isResolved, err := b.importStoredSchedule(ctx, key, &match, replicas, answers[index], stale); err != nil {
 				return nil, err
 			} else if isResolved {
 				continue

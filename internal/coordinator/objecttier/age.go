@@ -31,7 +31,7 @@ func (c uptimeCounter) convertEndUptime(end store.EndMark) time.Duration {
 		if end.Uptime > c.uptime+maxUptimeLead {
 			return c.ownership.StartUptime
 		}
-		return end.Uptime
+		return max(end.Uptime, c.ownership.StartUptime) // the later of this etcd's mark and an earlier owner's
 	case end.OwnershipID == c.ownership.ID:
 		return end.Uptime
 	default:

@@ -31,7 +31,9 @@ func TestAgeCountsFromTheOwnershipUnlessThisEtcdMarkedTheEnd(t *testing.T) {
 		{"31 days after an own end that precedes the ownership", "own", 20 * day, 50 * day, 51 * day, true},
 		{"etcd was rolled back to before an own end", "own", 41 * day, 0, 40 * day, false},
 		{"29 days after an end without an ID", "", 20 * day, 0, 49 * day, false},
-		{"31 days after an end without an ID", "", 20 * day, 50 * day, 51 * day, true},
+		{"31 days after an end without an ID", "", 20 * day, 0, 51 * day, true},
+		{"a day after the adoption of an end without an ID", "", 20 * day, 50 * day, 51 * day, false},
+		{"31 days after that adoption", "", 20 * day, 50 * day, 81 * day, true},
 		{"29 days after the adoption of a leading end without an ID", "", 300 * day, 100 * day, 129 * day, false},
 	} {
 		counter := uptimeCounter{uptime: test.uptime, ownership: store.Ownership{ID: "own", StartUptime: test.startUptime}}

@@ -46,6 +46,21 @@ func (t *Tier) PurgeMatch(ctx context.Context, match store.Match) error {
 	return nil
 }
 
+// CheckForeignCopies fails if a directory of another cluster still has the deleted match, as after a restore of video.
+func (t *Tier) CheckForeignCopies(ctx context.Context, match *store.Match) error {
+	if match.Epoch == 0 || string(match.Key()) == match.Key().Name() { // two clusters can have the same key of segment format 1
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	directory, err := t.bucket.FindForeignDirectory(ctx, match.Key())
+	if directory == "" {
+		return t.redactError(err)
+	}
+	return protocol.Errorf(protocol.CodeForbidden, "match %q is deleted here, but the directory of another cluster still has its video; "+
+		"if that no longer runs, start the coordinators with --object-store-adopt=%s, and repeat the deletion", match.Match, directory)
+}
+
 // newPurgePass returns the pass over the deleted records, whose number is bounded while the object store works.
 func (t *Tier) newPurgePass() pass {
 	var dueAt time.Duration

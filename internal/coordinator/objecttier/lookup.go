@@ -180,6 +180,7 @@ func (t *Tier) LookUpKey(ctx context.Context, key cluster.MatchKey) (store.Match
 }
 
 // RecallMatch returns the match with key as a record in etcd, so that a request can change it. Its Revision is 0 if there is none.
+// With store.ErrFull, it is store.ReleasedRevision if no write was attempted.
 func (t *Tier) RecallMatch(ctx context.Context, key cluster.MatchKey) (store.Match, error) {
 	for {
 		match, guard, err := t.LookUpKey(ctx, key)
@@ -187,6 +188,8 @@ func (t *Tier) RecallMatch(ctx context.Context, key cluster.MatchKey) (store.Mat
 			return match, err
 		} else if !t.bucket.IsOwned(match.Object.Directory) {
 			return store.Match{}, t.newForeignError(&match)
+		} else if err := t.Store.CheckWritable(); err != nil {
+			return match, err
 		} else if match, err = t.recallReleased(ctx, match, guard); !errors.Is(err, store.ErrConflict) {
 			return match, err
 		}

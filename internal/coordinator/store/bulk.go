@@ -26,3 +26,9 @@ func WriteHistory(ctx context.Context, client *clientv3.Client, prefix string, m
 	}
 	return nil
 }
+
+// WriteDirectory makes the etcd of WriteHistory the owner of directory since the uptime 0, so that its ends keep their ages.
+func WriteDirectory(ctx context.Context, client *clientv3.Client, prefix, directory string) error {
+	_, err := client.Put(ctx, prefix+directoryPrefix+directory, "")
+	return err
+}

@@ -62,6 +62,20 @@ func (b *Bucket) findRecords(ctx context.Context, prefix string) (records []Reco
 	return records, nil
 }
 
+// FindForeignDirectory returns a directory of another cluster that has a record of key, or "".
+func (b *Bucket) FindForeignDirectory(ctx context.Context, key cluster.MatchKey) (string, error) {
+	directories, err := b.ListDirectories(ctx)
+	if err != nil {
+		return "", err
+	}
+	directories = slices.DeleteFunc(directories, b.IsOwned)
+	names, err := b.listInDirectories(ctx, directories, recordPrefix+key.Name()+formatSuffix(key))
+	if index := slices.IndexFunc(names, func(found []string) bool { return len(found) > 0 }); index >= 0 {
+		return directories[index], nil
+	}
+	return "", err
+}
+
 // listInDirectories returns, for each of directories, all names that continue with prefix.
 func (b *Bucket) listInDirectories(ctx context.Context, directories []string, prefix string) ([][]string, error) {
 	return MapDirectories(directories, func(directory string) ([]string, error) {

@@ -107,8 +107,8 @@ func (d *dataset) newMatch(index int, archives []string) (match store.Match, rec
 }
 
 // fillNodes writes the matches through the product's stores, into the data directories of archives and of one coordinator.
-// With hasBucket, it writes only those that stay there.
-func (d *dataset) fillNodes(ctx context.Context, coordinator *localcluster.Node, archives []*localcluster.Node, hasBucket bool) (err error) {
+// With an objectDirectory, it writes only those that stay there.
+func (d *dataset) fillNodes(ctx context.Context, coordinator *localcluster.Node, archives []*localcluster.Node, objectDirectory string) (err error) {
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError}))
 	stores, ids := map[string]*archivestore.Store{}, []string{}
 	for _, node := range archives {
@@ -120,6 +120,12 @@ func (d *dataset) fillNodes(ctx context.Context, coordinator *localcluster.Node,
 		stores[node.ID], ids = opened, append(ids, node.ID)
 	}
 	return useEtcd(ctx, coordinator, logger, func(ctx context.Context, client *clientv3.Client) error {
+		hasBucket := objectDirectory != ""
+		if hasBucket {
+			if err := store.WriteDirectory(ctx, client, etcdPrefix, objectDirectory); err != nil {
+				return err
+			}
+		}
 		writers, ctx := errgroup.WithContext(ctx)
 		writers.SetLimit(2 * (len(stores) + 1)) // the next round is ready when a store has finished one
 		for first := 0; first < d.MatchCount && ctx.Err() == nil; first += maxRoundSize {

@@ -162,7 +162,7 @@ func (b *benchmark) openDirectory(ctx context.Context) error {
 				return err
 			}
 		}
-		return b.fillNodes(ctx, b.Nodes[0], b.ListNodes(cluster.RoleArchive), filled.ObjectStore != "")
+		return b.fillNodes(ctx, b.Nodes[0], b.ListNodes(cluster.RoleArchive), filled.ObjectDirectory)
 	}); err != nil {
 		return err
 	}
