@@ -12,4 +12,4 @@
 
 **Tests.** `TestUnfinishedMoveReturnsToEtcdBeforeItsLastCopyIsDeleted`, `TestNodeThatMissedAMoveHidesNoRecording`, `TestRolledBackLiveRecordIsUnavailableDuringAnOutage` and `TestOutageDelaysNoImportOfALiveMatch`.
 
-**Limit.** If etcd is lost, two nodes return with disks from before the move, and the bucket is down, the record is rebuilt from them. It stays until the match moves again or retention checks it. The bucket keeps the frames.
+**Still open, as WA303.** If etcd is lost, two nodes return with disks from before the move, and the bucket is down, the record is rebuilt from them. It stays until the match moves again or retention checks it. The bucket keeps the frames. Nothing tells those copies from a live match, which must not wait for the bucket. Asking again after the outage was not tried.

@@ -12,4 +12,4 @@
 
 **Test.** `TestDeletionIsNotConfirmedWhileAnotherDirectoryHasTheVideo`.
 
-**Limit.** After a restore without the file, retention spares the earlier recordings until their directory is adopted, and nothing reports that.
+**Still open.** After a restore without the file, retention spares the earlier recordings until their directory is adopted, and nothing reports that.
