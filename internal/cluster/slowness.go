@@ -19,7 +19,7 @@ func (n *NodeStatus) GetSlowLag() time.Duration {
 	return time.Duration(n.SlowLagMillis) * time.Millisecond
 }
 
-// IsSlow reports whether the node should get new work only if no other node can take it.
+// IsSlow reports whether the node has less than FullWeight.
 func (n *NodeStatus) IsSlow() bool { return n.Stalling || n.SlowLagMillis > 0 }
 
 // linkCounts summarizes the links of one node.

@@ -93,6 +93,9 @@ func (s *server) handleHeartbeat(request *http.Request, _ string) (any, error) {
 	reply, err := s.registry.HandleHeartbeat(clock.Now(), &heartbeat)
 	reply.Identities, reply.Installation = s.runtime.Identities.ListIdentities(), installation
 	reply.MissingTokenKeys = s.keyUsage.listMissingKeys(time.Now(), s.security.ListTokenKeys(), heartbeat.Role, heartbeat.TokenKeys)
+	if heartbeat.Role == cluster.RoleOrigin {
+		reply.HandoverLimit = s.nodes.Load().getOriginShares()[heartbeat.ID].handoverLimit
+	}
 	reply.Revocations = s.findRevocationUpdate(request.Context(), &heartbeat)
 	return reply, err
 }

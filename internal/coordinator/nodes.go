@@ -49,6 +49,8 @@ type nodeTable struct {
 	qualityExpiresAt time.Duration
 	// getOriginLoads caches indexOriginLoads. Callers must not modify the result.
 	getOriginLoads func() map[originMatch]originLoad
+	// getOriginShares caches computeOriginShares. Callers must not modify the result.
+	getOriginShares func() map[string]originShare
 }
 
 func (s *server) refreshNodes() {
@@ -59,7 +61,7 @@ func (s *server) refreshNodes() {
 		reports: map[string]membership.Report{}, byRole: map[cluster.Role][]cluster.NodeStatus{},
 		readyCounts: map[cluster.Role]int{}, outdated: map[string]bool{}, complete: s.registry.IsComplete(), isolated: true,
 	}
-	table.getOriginLoads = sync.OnceValue(table.indexOriginLoads)
+	table.getOriginLoads, table.getOriginShares = sync.OnceValue(table.indexOriginLoads), sync.OnceValue(table.computeOriginShares)
 	for _, stored := range storedNodes {
 		if !stored.Removed && isAssignable(stored.Role) {
 			s.registry.AddKnownNode(stored.Node)

@@ -46,12 +46,17 @@ func formatGrantID(match cluster.Assignment) string {
 // A full origin may refuse the encoder, so unless it has it already, it counts only while no other has capacity.
 // The same holds for a stalling origin, and for one that is unreachable for the encoder. The encoder's own link may be the
 // cause of that, so it gets at most one available origin more than cluster.OriginCount.
+// For the match of a stalling origin, one that has its weighted share of the matches is full.
 func (s *server) chooseReplacementOrigin(match cluster.Assignment, unreachable []string, keyID string) (id string) {
 	table := s.nodes.Load()
 	available := slices.DeleteFunc(slices.Clone(match.Origins), func(id string) bool { return !table.reports[id].IsAvailable() })
+	isHandover := slices.ContainsFunc(available, func(id string) bool { return table.reports[id].Stalling })
+	isFull := func(origin cluster.NodeStatus) bool {
+		return !table.hasCapacity(origin) || isHandover && table.hasWeightedShare(origin.ID)
+	}
 	admitting := slices.DeleteFunc(slices.Clone(available), func(id string) bool {
 		origin := table.reports[id].NodeStatus
-		return origin.Stalling || !table.hasCapacity(origin) && !table.getOriginLoads()[originMatch{id, match.Key()}].isActive ||
+		return origin.Stalling || isFull(origin) && !table.getOriginLoads()[originMatch{id, match.Key()}].isActive ||
 			len(available) <= cluster.OriginCount && slices.Contains(unreachable, id)
 	})
 	candidates, err := table.listOriginsWithKey(keyID)
@@ -59,7 +64,7 @@ func (s *server) chooseReplacementOrigin(match cluster.Assignment, unreachable [
 		return ""
 	}
 	candidates = slices.DeleteFunc(slices.Clone(candidates), func(origin cluster.NodeStatus) bool {
-		return !origin.IsAvailable() || len(available) >= cluster.OriginCount && (origin.IsSlow() || !table.hasCapacity(origin))
+		return !origin.IsAvailable() || len(available) >= cluster.OriginCount && (origin.IsSlow() || isFull(origin))
 	})
 	s.useSelector(func(selector *grant.Selector) { id = selector.ChooseOrigin(candidates, available) })
 	return id

@@ -334,8 +334,9 @@ func (s *server) useSelector(use func(*grant.Selector)) {
 	defer s.selectorMutex.Unlock()
 	if now := clock.Now(); s.selector == nil || now-s.selectorBuiltAt > selectorLifetime {
 		s.selector, s.selectorBuiltAt = grant.NewSelector(), now
+		table := s.nodes.Load()
 		for _, match := range s.store.ListCachedMatches() {
-			s.selector.AddAssignment(match.Record.Assignment)
+			s.selector.AddAssignment(table.putActiveOriginFirst(match.Record.Assignment))
 		}
 	}
 	use(s.selector)

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -32,6 +33,47 @@ func (s *server) markSlowNodes(table *nodeTable) {
 			s.logger.Warn("a node saves slowly", "id", id, "oldest_unsaved_age", report.GetSlowLag().String())
 		}
 	}
+}
+
+// putActiveOriginFirst lets a grant.Selector count a match on the origin that its encoder has moved to.
+func (t *nodeTable) putActiveOriginFirst(match cluster.Assignment) cluster.Assignment {
+	index := slices.IndexFunc(match.Origins, func(id string) bool { return t.getOriginLoads()[originMatch{id, match.Key()}].isActive })
+	if index > 0 {
+		match.Origins = slices.Clone(match.Origins)
+		match.Origins[0], match.Origins[index] = match.Origins[index], match.Origins[0]
+	}
+	return match
+}
+
+// originShare compares the matches that an origin receives with its weighted share of all.
+type originShare struct {
+	activeCount int
+	// handoverLimit is membership.HeartbeatReply.HandoverLimit.
+	handoverLimit int
+}
+
+// computeOriginShares gives an origin that is not ready a handoverLimit of 0.
+func (t *nodeTable) computeOriginShares() map[string]originShare {
+	shares, totalCount, totalWeight := map[string]originShare{}, 0, 0
+	weights := cluster.ComputeWeights(t.byRole[cluster.RoleOrigin], func(origin *cluster.NodeStatus) bool { return origin.IsAvailable() && origin.Ready })
+	for report, load := range t.getOriginLoads() {
+		if load.isActive {
+			shares[report.origin], totalCount = originShare{activeCount: shares[report.origin].activeCount + 1}, totalCount+1
+		}
+	}
+	for _, weight := range weights {
+		totalWeight += weight
+	}
+	for id, weight := range weights {
+		shares[id] = originShare{activeCount: shares[id].activeCount, handoverLimit: totalCount*weight/totalWeight + 1}
+	}
+	return shares
+}
+
+// hasWeightedShare reports whether origin id takes no further match of a stalling origin.
+func (t *nodeTable) hasWeightedShare(id string) bool {
+	share := t.getOriginShares()[id]
+	return share.activeCount >= share.handoverLimit
 }
 
 // leadershipCheckInterval also separates two attempts, during each of which etcd accepts no write.

@@ -92,3 +92,34 @@ func TestStallingRelayComesLastInTickets(t *testing.T) {
 		t.Errorf("loads = %+v; expected a usable but suspect second relay", loads)
 	}
 }
+
+func TestSteadyOriginTakesOnlyItsWeightedShareFromStallingOnes(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Spec{Coordinators: 1, Origins: 4, Relays: 1}, Config{})
+	running := f.startMatch(0, "running")
+	var steadyID string
+	for _, origin := range f.layout.ListNodes(cluster.RoleOrigin) {
+		if steadyID == "" && !slices.Contains(f.getRecord(0, "running").Origins, origin.ID) {
+			steadyID = origin.ID
+		} else {
+			f.stallingIDs.Store(origin.ID, true)
+		}
+	}
+	// The weights are 100, 80, 80 and 80, so the steady origin's share of 34 matches is 10.
+	for _, test := range []struct{ steadyCount, expectedOriginCount int }{{11, 2}, {10, 3}} {
+		for id, matchCount := range map[string]int{steadyID: test.steadyCount, running.Origins[0].Node: 34 - test.steadyCount} {
+			loads := make([]cluster.MatchLoad, matchCount)
+			for index := range loads {
+				loads[index] = cluster.MatchLoad{Match: fmt.Sprint(id, index), Key: cluster.MatchKey(fmt.Sprint(id, index)), Publishing: true}
+			}
+			f.agents[id].SetLoadSource(func() cluster.Load { return cluster.Load{Matches: loads} })
+			f.waitForCondition("the coordinator has the matches of "+id, func() bool { return len(f.findNodeStatus(id).Load.Matches) == matchCount })
+		}
+		f.waitForCondition("three origins stall, and the steady one has its limit", func() bool {
+			steady := slices.DeleteFunc(f.getStatus(0).Nodes, func(node cluster.NodeStatus) bool { return node.Role != cluster.RoleOrigin || node.Stalling })
+			return len(steady) == 1 && f.agents[steadyID].GetHandoverLimit() == 11
+		})
+		list := testenv.Must(fetchReply[protocol.OriginList](f, 0, http.MethodGet, "/v1/matches/running/origins?grant_id="+running.ID))(t)
+		requireEqual(t, "origin count of the running match", len(list.Origins), test.expectedOriginCount)
+	}
+}

@@ -23,8 +23,8 @@ const (
 // handover decides whether the origin gives up matches that still work, or takes such matches from
 // others. Only update needs a single caller.
 type handover struct {
-	isGivingUp, isBusy atomic.Bool
-	busyUntil          time.Duration
+	isGivingUp, isBusy, hasWeightedShare atomic.Bool
+	busyUntil                            time.Duration
 }
 
 // update takes the origin's utilization, and the least lag of its links to the archive.
@@ -37,10 +37,15 @@ func (h *handover) update(now time.Duration, host utilization.HostStatus, load f
 	h.isGivingUp.Store(host.IsStalling && 100*host.WithheldShare >= cluster.HandoverPercent)
 }
 
+// limitMatches takes the count of the origin's matches, and membership.HeartbeatReply.HandoverLimit.
+func (h *handover) limitMatches(activeCount, handoverLimit int) {
+	h.hasWeightedShare.Store(handoverLimit > 0 && activeCount >= handoverLimit)
+}
+
 // getPreference returns what to tell an encoder. phase is random for each, and below requestCycle.
 func (h *handover) getPreference(now, phase time.Duration, isActive bool) protocol.MovePreference {
 	if !isActive {
-		return protocol.MovePreference{IsBusy: h.isBusy.Load()}
+		return protocol.MovePreference{IsBusy: h.isBusy.Load() || h.hasWeightedShare.Load()}
 	}
 	return protocol.MovePreference{RequestsMove: h.isGivingUp.Load() && (now+phase)%requestCycle < requestDuration}
 }

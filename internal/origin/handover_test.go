@@ -52,3 +52,16 @@ func TestStandbyWithoutRoomIsBusy(t *testing.T) {
 		}
 	}
 }
+
+func TestStandbyWithItsWeightedShareIsBusy(t *testing.T) {
+	var h handover
+	for _, step := range []struct {
+		activeCount, handoverLimit int
+		isBusy                     bool
+	}{{12, 13, false}, {13, 13, true}, {13, 0, false}} {
+		h.limitMatches(step.activeCount, step.handoverLimit)
+		if isBusy := h.getPreference(0, 0, false).IsBusy; isBusy != step.isBusy {
+			t.Errorf("with %+v, IsBusy = %t", step, isBusy)
+		}
+	}
+}

@@ -121,6 +121,7 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err err
 			o.capacity.addSample(o.encoderLoop.GetReadDelay(), o.Engine.Controller.GetStatus().RelayCount)
 			o.handover.update(clock.Now(), o.HostMonitor.GetStatus(), o.capacity.GetUtilization(), o.replicator.MeasureSharedLag())
 			activeCount = o.tickMatches(ctx.Err() != nil)
+			o.handover.limitMatches(activeCount, o.Membership.GetHandoverLimit())
 		},
 		func() bool { return activeCount == 0 })
 	return context.Cause(ctx)

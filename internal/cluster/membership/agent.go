@@ -87,7 +87,8 @@ type Agent struct {
 	revocations        atomic.Pointer[revocation.List]
 	revocationsChanged chan struct{}
 
-	hasReply atomic.Bool
+	hasReply      atomic.Bool
+	handoverLimit atomic.Int64
 	// firstResults receives the result of the first heartbeat to each coordinator.
 	firstResults chan error
 
@@ -277,6 +278,7 @@ func (a *Agent) sendHeartbeat(ctx context.Context, index int, status cluster.Nod
 	a.identities.JoinInstallation(reply.Installation)
 	a.applyRevocations(revocations, reply.Revocations)
 	a.hasReply.Store(true)
+	a.handoverLimit.Store(int64(reply.HandoverLimit))
 	if reply.DrainRequested {
 		a.drainOnce.Do(func() { close(a.drainRequested) })
 	}
@@ -286,6 +288,9 @@ func (a *Agent) sendHeartbeat(ctx context.Context, index int, status cluster.Nod
 	a.view.Store(a.merger.view)
 	return nil
 }
+
+// GetHandoverLimit returns HeartbeatReply.HandoverLimit of the latest reply.
+func (a *Agent) GetHandoverLimit() int { return int(a.handoverLimit.Load()) }
 
 // Instance returns the random number by which heartbeats identify this process.
 func (a *Agent) Instance() uint64 { return a.instance }

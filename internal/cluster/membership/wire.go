@@ -75,6 +75,8 @@ type HeartbeatReply struct {
 	Complete       bool `json:"complete"`
 	RelayFanout    int  `json:"relay_fanout"`
 	DrainRequested bool `json:"drain_requested,omitempty"`
+	// HandoverLimit is the count of matches from which an origin takes none from a stalling one. 0 is no limit.
+	HandoverLimit int `json:"handover_limit,omitempty"`
 	// MissingTokenKeys are the keys that the node needs to be ready, beyond Heartbeat.TokenKeys.
 	MissingTokenKeys []string `json:"missing_token_keys,omitempty"`
 	// Identities are those of a cluster without credentials, the coordinator's own first.

@@ -9,6 +9,8 @@ import (
 const (
 	// ArchiveCount is the number of archive nodes of a match.
 	ArchiveCount = 3
+	// maxSharePercent of its weighted share is the most that a node gets while another can take the match.
+	maxSharePercent = 125
 )
 
 // duty is a node alone, or together with another node that serves the same match.
@@ -16,7 +18,8 @@ type duty struct{ node, partner string }
 
 // Selector balances matches over nodes and over pairs of nodes, so that a failed or slow node, or one
 // slow connection, affects few matches of any other node. A match's origins, and its archive nodes, are in
-// different sites as far as healthy nodes allow. It is not safe for concurrent use.
+// different sites as far as healthy nodes allow. A slow node gets fewer matches, by cluster.ComputeWeights.
+// It is not safe for concurrent use.
 type Selector struct {
 	matchCounts map[duty]int
 }
@@ -43,7 +46,8 @@ func (s *Selector) ChooseOrigins(origins []cluster.NodeStatus, kept []string) []
 	for _, origin := range origins {
 		sites[origin.ID] = origin.Site
 	}
-	isAlternative := func(origin cluster.NodeStatus) bool { return !usedSites[origin.Site] && rankHealth(origin) == 0 }
+	weights := cluster.ComputeWeights(origins, isHealthy)
+	isAlternative := func(origin cluster.NodeStatus) bool { return !usedSites[origin.Site] && weights[origin.ID] > 0 }
 	for _, id := range kept {
 		if len(match.Origins) < cluster.OriginCount && (!usedSites[sites[id]] || !slices.ContainsFunc(origins, isAlternative)) {
 			match.Origins, usedSites[sites[id]] = append(match.Origins, id), true
@@ -78,27 +82,23 @@ func (s *Selector) ChooseArchive(archives []cluster.NodeStatus, match cluster.As
 // chooseNode makes every placement. It adds the best of candidates to match and returns its ID, or "".
 // It takes a dead node only if no other remains, because it may return during the match.
 func (s *Selector) chooseNode(match *cluster.Assignment, role cluster.Role, candidates []cluster.NodeStatus) string {
+	eligible, peers := listEligibleNodes(match, role, candidates)
+	var totalCount, totalWeight int
+	for _, node := range peers {
+		totalCount, totalWeight = totalCount+s.matchCounts[duty{node: node.ID}], totalWeight+node.GetWeight()
+	}
 	var bestID string
 	var bestCost []int
-	peers, peerCountsBySite := match.Archives, map[string]int{}
-	if role == cluster.RoleOrigin {
-		peers = match.Origins
-	}
-	for _, node := range candidates {
-		if slices.Contains(peers, node.ID) {
-			peerCountsBySite[node.Site]++
-		}
-	}
-	for _, node := range candidates {
-		if slices.Contains(match.Origins, node.ID) || slices.Contains(match.Archives, node.ID) {
-			continue
+	for _, node := range eligible {
+		matchCount, weight, excessCount, sharedCount := s.matchCounts[duty{node: node.ID}], node.GetWeight(), 0, 0
+		if isStandby := role == cluster.RoleOrigin && len(match.Origins) > 0; !isStandby {
+			excessCount = max(0, matchCount-(totalCount+1)*weight*maxSharePercent/(100*totalWeight))
 		}
 		// Shared matches count first, or a few empty nodes would get all new matches together.
-		sharedCount := 0
 		for _, pair := range listPairs(match, node.ID) {
 			sharedCount += s.matchCounts[pair]
 		}
-		cost := []int{rankHealth(node), peerCountsBySite[node.Site], sharedCount, s.matchCounts[duty{node: node.ID}]}
+		cost := []int{excessCount, sharedCount * cluster.FullWeight / weight, (matchCount + 1) * cluster.FullWeight / weight}
 		if bestID == "" || slices.Compare(cost, bestCost) < 0 {
 			bestID, bestCost = node.ID, cost
 		}
@@ -107,6 +107,46 @@ func (s *Selector) chooseNode(match *cluster.Assignment, role cluster.Role, cand
 		s.addNode(match, role, bestID)
 	}
 	return bestID
+}
+
+// listEligibleNodes returns the candidates outside match with the best health, and of those the ones in the sites that
+// match uses least. peers share the matches with them: they have that health and those sites, and may be in match.
+func listEligibleNodes(match *cluster.Assignment, role cluster.Role, candidates []cluster.NodeStatus) (eligible, peers []*cluster.NodeStatus) {
+	assigned, assignedCountsBySite := match.Archives, map[string]int{}
+	if role == cluster.RoleOrigin {
+		assigned = match.Origins
+	}
+	for index := range candidates {
+		if slices.Contains(assigned, candidates[index].ID) {
+			assignedCountsBySite[candidates[index].Site]++
+		}
+	}
+	weights := cluster.ComputeWeights(candidates, isHealthy)
+	rankNode := func(node *cluster.NodeStatus) []int {
+		health := rankHealth(node)
+		if health == 0 && weights[node.ID] == 0 {
+			health = outlierRank
+		}
+		return []int{health, assignedCountsBySite[node.Site]}
+	}
+	var bestRank []int
+	for index := range candidates {
+		node := &candidates[index]
+		if slices.Contains(match.Origins, node.ID) || slices.Contains(match.Archives, node.ID) {
+			continue
+		}
+		if rank := rankNode(node); bestRank == nil || slices.Compare(rank, bestRank) < 0 {
+			eligible, bestRank = append(eligible[:0], node), rank
+		} else if slices.Equal(rank, bestRank) {
+			eligible = append(eligible, node)
+		}
+	}
+	for index := range candidates {
+		if slices.Equal(rankNode(&candidates[index]), bestRank) {
+			peers = append(peers, &candidates[index])
+		}
+	}
+	return eligible, peers
 }
 
 func (s *Selector) addNode(match *cluster.Assignment, role cluster.Role, id string) {
@@ -134,8 +174,11 @@ func listPairs(match *cluster.Assignment, id string) (pairs []duty) {
 	return pairs
 }
 
+// outlierRank lies between the results of rankHealth for a healthy node and for any other.
+const outlierRank = 1
+
 // rankHealth is lowest for the nodes most able to take a match.
-func rankHealth(node cluster.NodeStatus) int {
+func rankHealth(node *cluster.NodeStatus) int {
 	switch {
 	case !node.IsAvailable():
 		return 4
@@ -143,8 +186,8 @@ func rankHealth(node cluster.NodeStatus) int {
 		return 3
 	case !node.Ready || node.Load.Utilization >= 1 || node.Load.Archive != nil && node.Load.Archive.Error != "":
 		return 2
-	case node.IsSlow():
-		return 1
 	}
 	return 0
 }
+
+func isHealthy(node *cluster.NodeStatus) bool { return rankHealth(node) == 0 }

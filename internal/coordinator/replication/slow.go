@@ -44,6 +44,7 @@ func (p *planner) selectSlowVoters(
 		}
 	}
 	slowVoters, withheldPercents := map[cluster.MatchKey]string{}, p.listStallingNodes()
+	weights := cluster.ComputeWeights(p.archives, func(node *cluster.NodeStatus) bool { return node.IsAvailable() })
 	for _, match := range matches {
 		links, slowest, fastCount := linksByMatch[match.Key()], "", 0
 		for _, node := range match.Archives {
@@ -55,7 +56,10 @@ func (p *planner) selectSlowVoters(
 		}
 		isLagging := slowest != ""
 		if !isLagging && fastCount == len(match.Archives) && len(match.RetiringArchives) == 0 {
-			slowest = findStallingVoter(match.Archives, withheldPercents)
+			// Only outliers give up matches for their stalls, or the few steady nodes would get them all.
+			if slowest = findStallingVoter(match.Archives, withheldPercents); weights[slowest] > 0 {
+				slowest = ""
+			}
 		}
 		hasAlternative := slowest != "" && slices.ContainsFunc(p.archives, func(node cluster.NodeStatus) bool {
 			return p.isHealthy(node) && (isLagging || !node.Stalling) && !slices.Contains(match.ListStoringNodes(), node.ID)

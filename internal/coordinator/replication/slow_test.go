@@ -61,7 +61,8 @@ func TestSelectSlowVoters(t *testing.T) {
 
 func TestMatchesLeaveOneOfTwoStallingVotersOneAtATime(t *testing.T) {
 	for _, test := range []struct{ stallingNodes, downNodes, expected string }{
-		{"a", "", "map[]"}, {"ab", "", "map[m0:b]"}, {"ab", "c", "map[m1:b]"}, {"abd", "", "map[m0:b m1:d]"}, {"abcdef", "", "map[]"},
+		{"a", "", "map[]"}, {"ab", "", "map[m0:b]"}, {"ab", "c", "map[m1:b]"}, {"abcdef", "", "map[]"},
+		{"abd", "", "map[m1:d]"}, {"abde", "", "map[]"}, // six nodes have at most one outlier, and none if most stall
 	} {
 		p, _ := newSlowPlanner("", test.downNodes)
 		for index, node := range p.archives {
