@@ -255,6 +255,8 @@ type NodeStatus struct {
 	Decommissioning bool `json:"decommissioning,omitempty"`
 	// SlowLagMillis is the node's result of FindSlowNodes, or 0. Coordinators set it.
 	SlowLagMillis int64 `json:"slow_lag_ms,omitempty"`
+	// IsUnconfirmed marks a live node of which no coordinator has a recent heartbeat. Each coordinator sets it for itself.
+	IsUnconfirmed bool `json:"-"`
 }
 
 // Status answers GET /v1/status.

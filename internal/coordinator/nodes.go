@@ -73,15 +73,7 @@ func (s *server) refreshNodes() {
 			table.isolated = false
 		}
 	}
-	for id, node := range s.agent.View().Nodes {
-		report := table.reports[id]
-		// The other coordinators' views lag behind an exit by a heartbeat.
-		hasJustStopped := report.Role.IsStateless() && report.Draining && now-report.ReceivedAt < membership.LivenessTimeout
-		if node.Live && !report.Live && !hasJustStopped && cmp.Or(report.Role, node.Role) == node.Role {
-			report.Node, report.Ready = node, report.Ready || report.ReceivedAt == 0
-			table.reports[id] = report
-		}
-	}
+	table.mergeView(now, s.agent.View(), s.agent.GetUnconfirmedNodes())
 	for id, report := range table.reports {
 		stored, isStored := storedNodes[id]
 		report.Decommissioning = stored.Decommissioning
@@ -107,6 +99,25 @@ func (s *server) refreshNodes() {
 	table.relays = table.describeRelays(now, acceptedKeys)
 	s.nodes.Store(table)
 	s.issuer.Update(now, &table.relays, len(s.coordinatorURLs))
+}
+
+// mergeView applies what the other coordinators know of the nodes that do not report to this one.
+func (t *nodeTable) mergeView(now time.Duration, view *cluster.View, unconfirmed map[string]bool) {
+	for id, node := range view.Nodes {
+		report, isKnown := t.reports[id]
+		isSilent := report.ReceivedAt == 0 || now-report.ReceivedAt >= membership.LivenessTimeout
+		// The other coordinators' views lag behind an exit by a heartbeat.
+		hasJustStopped := report.Role.IsStateless() && report.Draining && now-report.ReceivedAt < membership.LivenessTimeout
+		if node.Live && !report.Live && !hasJustStopped && cmp.Or(report.Role, node.Role) == node.Role {
+			report.Node, report.Ready = node, report.Ready || report.ReceivedAt == 0
+		} else if !isKnown {
+			continue
+		} else if isSilent && !node.Live {
+			report.Live = false // this coordinator's registry keeps it only because of an overload
+		}
+		report.IsUnconfirmed = isSilent && report.Live && unconfirmed[id]
+		t.reports[id] = report
+	}
 }
 
 func isAssignable(role cluster.Role) bool {

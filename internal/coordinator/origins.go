@@ -64,7 +64,7 @@ func (s *server) chooseReplacementOrigin(match cluster.Assignment, unreachable [
 		return ""
 	}
 	candidates = slices.DeleteFunc(slices.Clone(candidates), func(origin cluster.NodeStatus) bool {
-		return !origin.IsAvailable() || len(available) >= cluster.OriginCount && (origin.IsSlow() || isFull(origin))
+		return !origin.IsAvailable() || origin.IsUnconfirmed || len(available) >= cluster.OriginCount && (origin.IsSlow() || isFull(origin))
 	})
 	s.useSelector(func(selector *grant.Selector) { id = selector.ChooseOrigin(candidates, available) })
 	return id

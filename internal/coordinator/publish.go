@@ -149,7 +149,7 @@ func (s *server) startMatch(ctx context.Context, match store.Match, keyID string
 	// The relays of waiting viewers already subscribe to a scheduled match's origins.
 	kept := slices.DeleteFunc(match.Origins, func(id string) bool {
 		return !slices.ContainsFunc(origins, func(origin cluster.NodeStatus) bool {
-			return origin.ID == id && table.hasCapacity(origin) && !origin.IsSlow()
+			return origin.ID == id && table.hasCapacity(origin) && !origin.IsSlow() && !origin.IsUnconfirmed
 		})
 	})
 	s.useSelector(func(selector *grant.Selector) {

@@ -160,6 +160,14 @@ func (a *Agent) DrainRequested() <-chan struct{} { return a.drainRequested }
 // membership changes, and has no nodes until a coordinator has answered.
 func (a *Agent) View() *cluster.View { return a.view.Load() }
 
+// GetUnconfirmedNodes returns the live nodes of which no coordinator has a recent heartbeat. Only a coordinator
+// learns of them. Callers must not modify the result.
+func (a *Agent) GetUnconfirmedNodes() map[string]bool {
+	a.mergerMutex.Lock()
+	defer a.mergerMutex.Unlock()
+	return a.merger.unconfirmed
+}
+
 // Run sends heartbeats until ctx is cancelled, and then reports the node as not live.
 func (a *Agent) Run(ctx context.Context) {
 	var group sync.WaitGroup

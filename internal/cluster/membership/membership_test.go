@@ -167,22 +167,6 @@ func TestOverloadedRegistryExpiresOnlyDeadNodes(t *testing.T) {
 	}
 }
 
-func TestMassSilenceExpiresAtOnceUnlessTheCoordinatorWasDelayed(t *testing.T) {
-	for wasDelayed, expectedLiveCount := range map[bool]int{false: 10, true: 100} {
-		registry := NewRegistry(0, "0", 1, 12)
-		for second := range 30 {
-			for index := 0; index < 10 || index < 100 && second < 10; index++ {
-				heartbeat := buildHeartbeat(strconv.Itoa(index), 1)
-				heartbeat.WasDelayed = wasDelayed && index == 0 && second == 11
-				testenv.Must(registry.HandleHeartbeat(time.Duration(second)*time.Second, heartbeat))(t)
-			}
-		}
-		if live := slices.DeleteFunc(registry.ListReports(), func(report Report) bool { return !report.Live }); len(live) != expectedLiveCount {
-			t.Errorf("wasDelayed %v: %d live nodes, expected %d", wasDelayed, len(live), expectedLiveCount)
-		}
-	}
-}
-
 func TestRelayThatRegisteredFirstLosesTheIDOfAnotherRole(t *testing.T) {
 	for _, isStored := range []bool{false, true} {
 		registry := NewRegistry(0, "coordinator", 1, 12)

@@ -12,6 +12,7 @@ type replica struct {
 	version   Version
 	nodes     map[string]cluster.Node
 	complete  bool
+	silentIDs map[string]bool // see HeartbeatReply.SilentIDs
 	repliedAt time.Duration
 	fresh     bool // the coordinator replied within LivenessTimeout
 }
@@ -21,6 +22,8 @@ type replica struct {
 type merger struct {
 	replicas []replica
 	view     *cluster.View
+	// unconfirmed holds the live nodes of view that are silent for every coordinator. It is replaced, not modified.
+	unconfirmed map[string]bool
 }
 
 func newMerger(coordinatorCount int) *merger {
@@ -32,7 +35,11 @@ func newMerger(coordinatorCount int) *merger {
 
 func (m *merger) applyReply(now time.Duration, coordinatorIndex int, reply *HeartbeatReply) {
 	source := &m.replicas[coordinatorIndex]
-	changed := source.version != reply.Version || source.complete != reply.Complete
+	changed := source.version != reply.Version || source.complete != reply.Complete || len(source.silentIDs)+len(reply.SilentIDs) > 0
+	source.silentIDs = make(map[string]bool, len(reply.SilentIDs))
+	for _, id := range reply.SilentIDs {
+		source.silentIDs[id] = true
+	}
 	if source.nodes == nil || source.version.Generation != reply.Version.Generation {
 		source.nodes = make(map[string]cluster.Node, len(reply.Nodes))
 	}
@@ -49,7 +56,8 @@ func (m *merger) applyReply(now time.Duration, coordinatorIndex int, reply *Hear
 	if !changed {
 		return
 	}
-	if nodes := m.mergeNodes(); !maps.Equal(nodes, m.view.Nodes) || reply.RelayFanout != m.view.RelayFanout {
+	nodes := m.mergeNodes()
+	if m.unconfirmed = m.expireSilentNodes(nodes); !maps.Equal(nodes, m.view.Nodes) || reply.RelayFanout != m.view.RelayFanout {
 		m.view = &cluster.View{Nodes: nodes, RelayFanout: reply.RelayFanout}
 	}
 }
@@ -77,4 +85,25 @@ func (m *merger) mergeNodes() map[string]cluster.Node {
 		}
 	}
 	return nodes
+}
+
+// expireSilentNodes keeps an overloaded registry from overruling another one that has found a node down. It returns the
+// nodes that stay live although no coordinator has a recent heartbeat of them.
+func (m *merger) expireSilentNodes(nodes map[string]cluster.Node) (unconfirmed map[string]bool) {
+	unconfirmed = map[string]bool{}
+	for _, overloaded := range m.replicas {
+		for id := range overloaded.silentIDs {
+			var hasContact, isDown bool
+			for _, source := range m.replicas {
+				if node, isKnown := source.nodes[id]; source.fresh && isKnown {
+					hasContact, isDown = hasContact || node.Live && !source.silentIDs[id], isDown || !node.Live && source.complete
+				}
+			}
+			if node := nodes[id]; overloaded.fresh && node.Live && !hasContact {
+				node.Live, unconfirmed[id] = !isDown, !isDown
+				nodes[id] = node
+			}
+		}
+	}
+	return unconfirmed
 }

@@ -24,7 +24,7 @@ const (
 	// of the nodes that report to it and of at least minOverloadedNodeCount. One slow node proves nothing.
 	overloadedNodeShare    = 0.25
 	minOverloadedNodeCount = 2
-	// It remains so while the silent nodes number recoveringNodeShare of those that report to it.
+	// It remains so while silent nodes keep returning, and number recoveringNodeShare of those that report to it.
 	recoveringNodeShare = 0.1
 	// overloadedLivenessTimeout then replaces LivenessTimeout, so that a dead node still expires.
 	overloadedLivenessTimeout = time.Minute
@@ -76,8 +76,10 @@ type Registry struct {
 	nextExpiryAt    time.Duration
 	nextDeletionAt  time.Duration
 	overloadedUntil time.Duration
-	complete        bool
-	hasPredecessor  bool // a node has known an earlier process of this coordinator
+	// minSilentCount is the least count of silent nodes since heartbeats were last delayed.
+	minSilentCount float64
+	complete       bool
+	hasPredecessor bool // a node has known an earlier process of this coordinator
 }
 
 // NewRegistry returns the empty registry of coordinator selfID. generation must
@@ -141,10 +143,23 @@ func (r *Registry) HandleHeartbeat(now time.Duration, heartbeat *Heartbeat) (Hea
 	if heartbeat.ID != r.selfID {
 		r.expireNodes(now)
 	}
-	return HeartbeatReply{
+	reply := HeartbeatReply{
 		Version: r.version, Sequence: heartbeat.Sequence, Nodes: r.listChanges(heartbeat.Known), Complete: r.complete,
 		RelayFanout: r.relayFanout, DrainRequested: entry.drainRequested,
-	}, nil
+	}
+	if heartbeat.Role == cluster.RoleCoordinator {
+		reply.SilentIDs = r.listSilentIDs(now)
+	}
+	return reply, nil
+}
+
+func (r *Registry) listSilentIDs(now time.Duration) (ids []string) {
+	for id, entry := range r.nodes {
+		if entry.Live && now-entry.ReceivedAt >= LivenessTimeout {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 func (r *Registry) setNode(entry *registration, node cluster.Node) {
@@ -175,7 +190,7 @@ func (r *Registry) expireNodes(now time.Duration) {
 	if now < r.nextExpiryAt {
 		return
 	}
-	if r.nextExpiryAt = now + HeartbeatInterval/4; r.isOverloaded(now) {
+	if r.nextExpiryAt = now + HeartbeatInterval/4; r.detectOverload(now) {
 		r.overloadedUntil = now + recoveryPeriod
 	}
 	if now-r.listeningSince < LivenessTimeout {
@@ -200,14 +215,15 @@ func (r *Registry) expireNodes(now time.Duration) {
 	}
 }
 
-// isOverloaded reports whether silence is more likely this coordinator's fault than the nodes'.
-func (r *Registry) isOverloaded(now time.Duration) bool {
+// detectOverload reports whether silence is more likely this coordinator's fault than the nodes'.
+func (r *Registry) detectOverload(now time.Duration) bool {
 	var reportingCount, delayedCount, silentCount float64
+	var isSelfDelayed bool
 	for id, entry := range r.nodes {
 		switch isSilent := now-entry.ReceivedAt >= isolationGap; {
 		case !entry.Live:
 		case id == r.selfID && (isSilent || entry.wasDelayed):
-			return true
+			isSelfDelayed = true
 		case isSilent:
 			silentCount++
 		default:
@@ -216,9 +232,15 @@ func (r *Registry) isOverloaded(now time.Duration) bool {
 			}
 		}
 	}
+	if isSelfDelayed || delayedCount >= max(minOverloadedNodeCount, overloadedNodeShare*reportingCount) {
+		r.minSilentCount = silentCount
+		return true
+	}
 	// A node whose heartbeat timed out needs a TLS handshake, so it recovers long after those that kept their connection.
-	isRecovering := now < r.overloadedUntil && silentCount >= max(minOverloadedNodeCount, recoveringNodeShare*reportingCount)
-	return isRecovering || delayedCount >= max(minOverloadedNodeCount, overloadedNodeShare*reportingCount)
+	// Dead nodes are silent too, so only a return extends the overload.
+	hasProgress := silentCount < r.minSilentCount
+	r.minSilentCount = min(r.minSilentCount, silentCount)
+	return now < r.overloadedUntil && hasProgress && silentCount >= max(minOverloadedNodeCount, recoveringNodeShare*reportingCount)
 }
 
 func (r *Registry) deleteNode(id string) {

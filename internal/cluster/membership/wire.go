@@ -71,6 +71,9 @@ type HeartbeatReply struct {
 	Sequence uint64 `json:"sequence,omitempty"`
 	// Nodes changed after Heartbeat.Known. For another generation they are all nodes.
 	Nodes []cluster.Node `json:"nodes,omitempty"`
+	// SilentIDs are the live nodes without a heartbeat for LivenessTimeout, which a registry keeps while it may be
+	// the cause. Only coordinators get them, because they can be many just when the registry is overloaded.
+	SilentIDs []string `json:"silent_ids,omitempty"`
 	// Complete is false until every live node has had time to reach the registry.
 	Complete       bool `json:"complete"`
 	RelayFanout    int  `json:"relay_fanout"`

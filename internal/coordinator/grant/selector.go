@@ -181,6 +181,8 @@ const outlierRank = 1
 func rankHealth(node *cluster.NodeStatus) int {
 	switch {
 	case !node.IsAvailable():
+		return 5
+	case node.IsUnconfirmed:
 		return 4
 	case node.Decommissioning:
 		return 3

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
 // buildStallingNodes returns count nodes, of which a random number lose 20 to 70% of their CPU time.
@@ -84,4 +85,14 @@ func TestStallingNodesOfASiteShareItsReplicas(t *testing.T) {
 	if matchCounts["6"] > 125 || matchCounts["6"]+matchCounts["7"]+matchCounts["8"] != 260 {
 		t.Errorf("the match counts are %v; expected one replica of each match in site b, and at most 125 on its steady node 6", matchCounts)
 	}
+}
+
+func TestUnconfirmedNodeGetsAMatchOnlyIfNoOtherCan(t *testing.T) {
+	origins, selector := buildNodes(3), NewSelector()
+	origins[0].IsUnconfirmed, origins[1].Load.Utilization = true, 1
+	for range 3 {
+		testenv.RequireEqual(t, "origins", fmt.Sprint(selector.ChooseOrigins(origins, nil)), "[2 1]")
+	}
+	origins[1].Live = false
+	testenv.RequireEqual(t, "origins", fmt.Sprint(selector.ChooseOrigins(origins, nil)), "[2 0]")
 }

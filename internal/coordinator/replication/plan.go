@@ -28,7 +28,7 @@ type planner struct {
 }
 
 func (p *planner) isHealthy(node cluster.NodeStatus) bool {
-	return node.IsAvailable() && node.Ready && !p.removed[node.ID] && !p.decommissioning[node.ID] &&
+	return node.IsAvailable() && !node.IsUnconfirmed && node.Ready && !p.removed[node.ID] && !p.decommissioning[node.ID] &&
 		node.SlowLagMillis == 0 && !reportsStorageError(node)
 }
 
