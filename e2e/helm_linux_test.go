@@ -209,8 +209,7 @@ func TestHelmChartRunsAWholeCluster(t *testing.T) {
 	runInParallel(t, clusterCoreCount)
 	objects := testenv.Must(renderChart(t, map[string]any{
 		"domain": chartDomain, "publicCertificateSecret": "public",
-		// A stall of the test's own host would otherwise change every node's state.
-		"env": map[string]string{"HTTPS_PROXY": closedProxyURL, "TUVALO_STALLING_PERCENT": "0"},
+		"env": map[string]string{"HTTPS_PROXY": closedProxyURL},
 	}))(t)
 	r, credentials := newContainerRuntime(t), t.TempDir()
 	testenv.RequireNoError(t, auth.CreateCredentials(credentials, []string{chartDomain, "*." + chartDomain}))

@@ -97,7 +97,7 @@ func TestTokenKeyRotationRefusesNoClient(t *testing.T) {
 	}})
 
 	f.runManualStep(0)
-	f.copyKeysAndWait(`(?s)relay-0 +relay +ready.*missing on origin-0, origin-1, relay-0, relay-1\n`, "coordinator-0")
+	f.copyKeysAndWait(`(?s)relay-0 +relay +`+readyPattern+`.*missing on origin-0, origin-1, relay-0, relay-1\n`, "coordinator-0")
 	f.copyKeysAndWait(`missing on origin-1, relay-1\n`, "origin-0", "relay-0")
 
 	// The backend switches although two nodes lack the key.
@@ -108,7 +108,7 @@ func TestTokenKeyRotationRefusesNoClient(t *testing.T) {
 		if !strings.Contains(f.ReadLogs(t)[id+".log"], "token.pub is outdated") {
 			t.Errorf("%s has not logged its outdated key", id)
 		}
-		f.copyKeysAndWait(id+` +\w+ +ready`, id)
+		f.copyKeysAndWait(id+` +\w+ +`+readyPattern, id)
 		f.waitForReadiness(id, http.StatusOK, "")
 	}
 	f.copyKeysAndWait(`(Token key \w+: on all live nodes\n){2}`)
@@ -117,7 +117,7 @@ func TestTokenKeyRotationRefusesNoClient(t *testing.T) {
 	oldToken := testenv.Must(testenv.Must(auth.LoadMinter(directory))(t).Mint(auth.ScopeWatch, "final", testcluster.Timeout))(t)
 	f.runManualStep(1)
 	f.copyKeysAndWait(`missing on origin-0, origin-1, relay-0, relay-1\n`, "origin-0", "origin-1", "relay-0", "relay-1")
-	f.copyKeysAndWait(`(?s)origin-1 +origin +ready.*relay-1 +relay +ready`, "coordinator-0")
+	f.copyKeysAndWait(`(?s)origin-1 +origin +`+readyPattern+`.*relay-1 +relay +`+readyPattern, "coordinator-0")
 	testenv.RequireCode(t, f.sendFromGameOrigin(t, http.MethodPost, "/v1/matches/final/watch", oldToken), protocol.CodeUnauthorized)
 	f.viewer.RequireEveryFrame(t, 1)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -32,8 +33,11 @@ func TestDoublingAndHalvingTheRelaysCostsNoFrame(t *testing.T) {
 				t.Fatalf("a relay that leaves is among the problems %+v", status.Health.Problems)
 			}
 			audience := status.Audience
+			problems := slices.DeleteFunc(slices.Clone(status.Health.Problems), func(problem cluster.NodeProblem) bool {
+				return strings.HasPrefix(problem.Summary, "The host has withheld CPU time") // the test cannot prevent that
+			})
 			if status.Health.Watching.Summary != fmt.Sprintf("%d of %[1]d relays accept viewers.", relayCount) ||
-				len(status.Health.Problems) > 0 || audience == nil || audience.ViewerCount != viewerCount || audience.UnprotectedCount > 0 {
+				len(problems) > 0 || audience == nil || audience.ViewerCount != viewerCount || audience.UnprotectedCount > 0 {
 				return fmt.Errorf("the health is %+v, and the audience %+v", status.Health, audience)
 			}
 			return nil

@@ -46,14 +46,6 @@ func StartWithout(t testing.TB, spec localcluster.Spec, role cluster.Role) *Clus
 	t.Helper()
 	spec.Binary, spec.Directory = testenv.BuildBinary(t, "tuvalo"), t.TempDir()
 	spec.Coordinators, spec.Origins, spec.Relays = cmp.Or(spec.Coordinators, 1), cmp.Or(spec.Origins, 1), cmp.Or(spec.Relays, 1)
-	configureNode := spec.ConfigureNode
-	spec.ConfigureNode = func(node *localcluster.NodeSpec) {
-		if configureNode != nil {
-			configureNode(node)
-		}
-		// A stall of the test's own host would otherwise change every node's state. Scenarios keep the default.
-		node.Environment = append([]string{"TUVALO_STALLING_PERCENT=0"}, node.Environment...)
-	}
 	c := &Cluster{Cluster: testenv.Must(localcluster.New(spec))(t)}
 	t.Cleanup(func() {
 		c.Close()
