@@ -65,7 +65,7 @@ func TestClusterPageReportsFullRestartedAndLostRelays(t *testing.T) {
 	relays[0].Kill() // too briefly to count as down
 	testenv.RequireNoError(t, relays[0].Start())
 	f.waitForReport("problems", "Restarted 2 times")
-	f.waitUntil(`/^relay-19full.*relay-2ready/.test(document.getElementById('relays').textContent)`)
+	f.waitUntil(`/^relay-19full.*relay-2` + readyPattern + `/.test(document.getElementById('relays').textContent)`)
 
 	testcluster.StartViewer(t, f.Client, "final")
 	f.waitForReport("watching", "Every relay refuses new viewers.")

@@ -139,6 +139,7 @@ func (s *server) run(ctx context.Context, serve func(ctx context.Context) error)
 	group.Go(func() error { return s.store.WaitForIndexFailure(ctx) })
 	var background sync.WaitGroup
 	background.Go(func() { s.repairer.Run(ctx) })
+	background.Go(func() { s.importArrivals(ctx) })
 	background.Go(func() { s.repeatTask(ctx, "compaction", 0, s.config.SweepInterval, s.store.Reclaim) })
 	background.Go(func() {
 		scrubDelay := min(firstScrubDelay, s.config.ScrubInterval)

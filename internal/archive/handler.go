@@ -53,7 +53,7 @@ func (s *server) newHandler(ctx context.Context) http.Handler {
 		cluster.RoleCoordinator, cluster.RoleRelay, cluster.RoleArchive, cluster.RoleOrigin)
 	addRoute("POST "+nodeapi.ChecksumsPath, newJSONHandler(s.listChecksums),
 		cluster.RoleCoordinator, cluster.RoleRelay, cluster.RoleArchive, cluster.RoleOrigin)
-	addRoute("POST "+nodeapi.ArrivalsPath, newJSONHandler(s.listArrivals), cluster.RoleOrigin)
+	addRoute("POST "+nodeapi.ArrivalsPath, newJSONHandler(s.listArrivals), cluster.RoleOrigin, cluster.RoleArchive)
 	addRoute("POST "+nodeapi.RecordsPath, newJSONHandler(s.mergeRecords), cluster.RoleCoordinator)
 	addRoute("POST "+nodeapi.MergePath, newJSONHandler(s.mergeMarkers), cluster.RoleCoordinator)
 	addRoute("POST "+nodeapi.InventoryPath, newJSONHandler(s.listInventory), cluster.RoleCoordinator)
@@ -101,7 +101,7 @@ func (s *server) listReplicas(
 }
 
 func (s *server) listArrivals(_ context.Context, query nodeapi.ArrivalsQuery) ([]nodeapi.Arrival, error) {
-	return s.store.ListArrivals(query), nil
+	return s.store.ListArrivals(query)
 }
 
 func (s *server) mergeRecords(ctx context.Context, matches []cluster.MatchRecord) ([]nodeapi.Replica, error) {

@@ -58,6 +58,9 @@ type View struct {
 // OriginCount is the number of origins of a match: one active, one standby.
 const OriginCount = 2
 
+// MaxEpochOriginCount keeps a route with the longest node IDs within auth.MaxTokenSize.
+const MaxEpochOriginCount = 16
+
 // Assignment binds an epoch of a match to nodes. Signed, it is a publisher's
 // grant or a viewer's route.
 type Assignment struct {
@@ -103,6 +106,8 @@ type MatchRecord struct {
 	DelayVersion int64 `json:"delay_version,omitempty"`
 	// ReleasedEnd equals EndedAt once the spectator delay has passed since then. See IsEndWithheld.
 	ReleasedEnd time.Time `json:"released_end,omitzero"`
+	// FormerOrigins of a delayed match were in earlier epochs, the latest last. See HideUnreleased.
+	FormerOrigins []string `json:"former_origins,omitempty"`
 	// IsStartsAtUnknown marks a record that was rebuilt from nodes that held no copy of it.
 	IsStartsAtUnknown bool `json:"starts_at_unknown,omitempty"`
 	// IsStartInferred marks a started record whose schedule and StartedAt come from no copy that had started.

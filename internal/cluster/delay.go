@@ -64,9 +64,18 @@ func (m *MatchRecord) HideUnreleased() MatchRecord {
 	}
 	hidden.Assignment = Assignment{
 		Match: m.Match, Incarnation: m.Incarnation, Epoch: 1, // an end on request takes the next epoch
-		Origins: slices.Sorted(slices.Values(m.Origins)), ReplicaSet: m.ReplicaSet, ScheduledKbps: m.ScheduledKbps,
+		ReplicaSet: m.ReplicaSet, ScheduledKbps: m.ScheduledKbps,
 	}
+	origins := slices.Concat(m.ListFormerOrigins(m.Origins), m.Origins)
+	hidden.Origins = slices.Sorted(slices.Values(origins[max(0, len(origins)-MaxEpochOriginCount):]))
 	return hidden
+}
+
+// ListFormerOrigins returns FormerOrigins for a next epoch on origins. Spectators' routes keep naming them.
+func (m *MatchRecord) ListFormerOrigins(origins []string) []string {
+	former := slices.DeleteFunc(slices.Clone(m.FormerOrigins), func(id string) bool { return slices.Contains(m.Origins, id) })
+	former = slices.DeleteFunc(append(former, m.Origins...), func(id string) bool { return slices.Contains(origins, id) })
+	return former[max(0, len(former)-MaxEpochOriginCount):]
 }
 
 // MayBeDelayed reports whether the match has a spectator delay, or can still get one at its start.

@@ -264,6 +264,7 @@ func (s *server) run(ctx context.Context) error {
 	tasks.Go(func() { repeatTask(ctx, logEndInterval, s.storeLogEnds) })
 	tasks.Go(func() { repeatTask(ctx, sweepInterval, s.forgetRemovedNodes) })
 	tasks.Go(func() { repeatTask(ctx, sweepInterval, s.addActiveOrigins) })
+	tasks.Go(func() { repeatTask(ctx, sweepInterval, s.replaceDelayOrigins) })
 	tasks.Go(func() {
 		repeatTask(ctx, leadershipCheckInterval, func(ctx context.Context) { s.leaveLeadership(ctx, member) })
 	})

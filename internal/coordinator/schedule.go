@@ -12,6 +12,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/coordinator/grant"
 	"tuvalo.example/spectator/internal/coordinator/store"
@@ -59,8 +60,9 @@ func (s *server) handleSchedule(request *http.Request, id string) (any, error) {
 			match, err = s.store.PutMatch(request.Context(), match)
 		}
 		if err == nil { // the catalog repeats a failed copy, but a loss of etcd must not remove a confirmed delay
+			startError := s.nodes.Load().checkArchivesKnown()
 			if copyError := s.catalog.StoreSchedule(request.Context(), match.MatchRecord); match.ScheduledDelay > 0 {
-				err = copyError
+				err = cmp.Or(startError, copyError)
 			}
 		}
 		if !errors.Is(err, store.ErrConflict) {
@@ -110,4 +112,12 @@ func (s *server) newScheduledMatch(id string) (match cluster.MatchRecord, err er
 		return match, protocol.Errorf(protocol.CodeUnavailable, "no origin is live")
 	}
 	return match, nil
+}
+
+// checkArchivesKnown fails while a quorum of archive nodes may have yet to send its first heartbeats, as after a loss of etcd.
+func (t *nodeTable) checkArchivesKnown() error {
+	if !t.knowsEveryNode() && len(t.byRole[cluster.RoleArchive]) < nodeapi.Quorum {
+		return errStarting
+	}
+	return nil
 }

@@ -123,3 +123,15 @@ func TestSteadyOriginTakesOnlyItsWeightedShareFromStallingOnes(t *testing.T) {
 		requireEqual(t, "origin count of the running match", len(list.Origins), test.expectedOriginCount)
 	}
 }
+
+func TestUnreachableOriginIsReplacedAlthoughEveryHostStalls(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Spec{Coordinators: 1, Origins: 3, Relays: 1}, Config{})
+	running := f.startMatch(0, "running")
+	for _, origin := range f.layout.ListNodes(cluster.RoleOrigin) {
+		f.stallingIDs.Store(origin.ID, true)
+		f.waitForCondition(origin.ID+" stalls", func() bool { return f.findNodeStatus(origin.ID).Stalling })
+	}
+	path := "/v1/matches/running/origins?grant_id=" + running.ID + "&" + protocol.UnreachableParameter + "=" + running.Origins[1].Node
+	requireEqual(t, "origin count", len(testenv.Must(fetchReply[protocol.OriginList](f, 0, http.MethodGet, path))(t).Origins), 3)
+}

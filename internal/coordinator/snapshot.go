@@ -48,14 +48,16 @@ func (t *nodeTable) describeRelays(now time.Duration, tokenKeys []string) snapsh
 // describeSignedMatch returns what every viewer may know. A relay tells casters the end of their stream.
 func (s *server) describeSignedMatch(table *nodeTable, record *cluster.MatchRecord) (_ snapshot.Match, err error) {
 	var route string
+	origins := record.Assignment
 	if record.IsWithholding() {
 		route, err = s.signHiddenRoute(record)
+		origins = cluster.Assignment{Origins: record.HideUnreleased().Origins} // without a key, so that none counts as active
 	} else {
 		route, err = s.signRoute(record.Assignment)
 	}
 	return snapshot.Match{
 		MatchInfo: s.describeView(record, auth.VerifiedToken{}), Incarnation: record.Key().StreamKey(), Route: route,
-		OriginSites: table.listOriginSites(record.Assignment),
+		OriginSites: table.listOriginSites(origins),
 	}, err
 }
 

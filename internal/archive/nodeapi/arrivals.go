@@ -5,8 +5,12 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// ArrivalsPath maps an ArrivalsQuery to a list of Arrival, in the order of their frames.
-const ArrivalsPath = "/v2/archive/arrivals"
+const (
+	// ArrivalsPath maps an ArrivalsQuery to a list of Arrival, in the order of their frames.
+	ArrivalsPath = "/v2/archive/arrivals"
+	// MaxArrivalCount bounds that list and ArrivalsQuery.Reported. It exceeds the frames of 7 s at the highest rates.
+	MaxArrivalCount = 8192
+)
 
 // Position is a frame of a delayed match.
 type Position struct {
@@ -15,11 +19,15 @@ type Position struct {
 	LastTimestamp protocol.Microseconds `json:"last_timestamp_us"`
 }
 
-// Arrival says that a node's process has held a frame for Age, on its monotonic clock. That frame
+// Arrival says that an origin or archive node received a frame at least Age ago, by monotonic clocks. That frame
 // and all earlier ones were therefore captured at least so long ago.
 type Arrival struct {
 	Position
 	Age protocol.Microseconds `json:"age_us"`
+	// CaptureAge is the frame's age by its publisher, if that is known to exceed Age. It decides no release.
+	CaptureAge protocol.Microseconds `json:"capture_age_us,omitempty"`
+	// IsUntimed marks the last frame that a process found on its disk. It may be much older than Age.
+	IsUntimed bool `json:"untimed,omitempty"`
 }
 
 // ArrivalsQuery asks for the arrivals after a frame that have at least MinAge. A node
@@ -28,6 +36,10 @@ type ArrivalsQuery struct {
 	Match  cluster.MatchKey      `json:"match"`
 	After  protocol.FrameID      `json:"after"`
 	MinAge protocol.Microseconds `json:"min_age_us"`
+	// ListsAll adds the untimed arrivals and the last released one, for a node that has restarted.
+	ListsAll bool `json:"all,omitempty"`
+	// Reported are the arrivals at an origin, which the node adds to its own first.
+	Reported []Arrival `json:"reported,omitempty"`
 }
 
 // FindReleased returns the latest Replica.Released of replicas.

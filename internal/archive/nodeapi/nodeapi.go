@@ -140,6 +140,8 @@ type Replica struct {
 	LastFrames []record.CaptureBound `json:"last_frames,omitempty"`
 	// Released is the last frame of a delayed match that this process knows to be older than the delay, or zero.
 	Released Position `json:"released,omitzero"`
+	// IsReleaseUnknown qualifies a zero Released: the process lacks the times of the match's first frames.
+	IsReleaseUnknown bool `json:"release_unknown,omitempty"`
 	// With HasObjectStore, Summary.Deleted may mean only that the node has released its copy.
 	HasObjectStore bool `json:"object_store,omitempty"`
 	// IsUncompared marks a result of Recording.ListFallbacks.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"maps"
+	"slices"
 	"sort"
 	"time"
 
@@ -12,74 +13,76 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// arrival is when a position became the last frame of its match on this node.
-type arrival struct {
-	nodeapi.Position
-	time time.Duration
-}
-
 // arrivalLog times the recent frames of delayed matches on the monotonic clock, so that no wall clock can release
 // one early. A frame without an arrival counts from openedAt. See journal/decisions/spectator-delay.md.
 type arrivalLog struct {
 	openedAt time.Duration
-	// matches holds increasing arrivals. The first of a match only bounds the frames before the second.
-	matches map[cluster.MatchKey][]arrival
+	matches  map[cluster.MatchKey]nodeapi.ArrivalLog
 }
 
-func getLastPosition(summary *record.Summary) nodeapi.Position {
+// getArrivals returns at least one entry.
+func (l *arrivalLog) getArrivals(match cluster.MatchKey, summary *record.Summary) nodeapi.ArrivalLog {
+	if arrivals := l.matches[match]; arrivals != nil {
+		return arrivals
+	}
 	last := summary.GetLastFrame()
-	return nodeapi.Position{FrameID: last, LastTimestamp: summary.GetEpoch(last.Epoch).LastTimestamp}
+	position := nodeapi.Position{FrameID: last, LastTimestamp: summary.GetEpoch(last.Epoch).LastTimestamp}
+	return nodeapi.ArrivalLog{{Position: position, ArrivedAt: l.openedAt, CapturedAt: l.openedAt, IsUntimed: true}}
 }
 
-// isExpired reports whether the frames of an arrival of match are too old for live delivery.
-func (a *arrival) isExpired(now time.Duration, match cluster.MatchKey) bool {
-	return now-a.time > match.GetDelay()+protocol.MaxFrameAge
+// updateArrivals calls update with the arrivals of match, unless it has no delay or its end is released.
+func (l *arrivalLog) updateArrivals(now time.Duration, match cluster.MatchKey, summary *record.Summary, update func(*nodeapi.ArrivalLog)) {
+	if stored := summary.Record; match.GetDelay() == 0 || stored != nil && stored.IsFinished() && !stored.IsEndWithheld() {
+		return
+	} else if l.matches[match] == nil {
+		maps.DeleteFunc(l.matches, func(other cluster.MatchKey, arrivals nodeapi.ArrivalLog) bool {
+			return now-l.openedAt >= other.GetDelay() && arrivals[len(arrivals)-1].IsExpired(now, other.GetDelay())
+		})
+	}
+	arrivals := l.getArrivals(match, summary)
+	update(&arrivals)
+	arrivals.Trim(now, match.GetDelay())
+	l.matches[match] = arrivals
 }
 
 // addFrame must precede the addition of frame to summary.
 func (l *arrivalLog) addFrame(now time.Duration, frame *record.Record, summary *record.Summary) {
-	match, stored := frame.Match, summary.Record
-	if match.GetDelay() == 0 || stored != nil && stored.IsFinished() && !stored.IsEndWithheld() {
-		return
-	}
-	arrivals, last := l.matches[match], getLastPosition(summary)
-	if frame.Compare(last.FrameID) <= 0 {
-		return
-	} else if arrivals == nil {
-		maps.DeleteFunc(l.matches, func(other cluster.MatchKey, arrivals []arrival) bool {
-			return arrivals[len(arrivals)-1].isExpired(now, other)
+	if frame.Compare(summary.GetLastFrame()) > 0 {
+		lastTimestamp := max(summary.GetEpoch(frame.Epoch).LastTimestamp, protocol.ToMicroseconds(frame.Timestamp))
+		l.updateArrivals(now, frame.Match, summary, func(arrivals *nodeapi.ArrivalLog) {
+			arrivals.Add(nodeapi.ArrivalTime{Position: nodeapi.Position{FrameID: frame.FrameID, LastTimestamp: lastTimestamp}, ArrivedAt: now, CapturedAt: now})
 		})
-		arrivals = []arrival{{last, l.openedAt}}
 	}
-	for len(arrivals) > 1 && arrivals[1].isExpired(now, match) {
-		arrivals = arrivals[1:]
-	}
-	lastTimestamp := max(summary.GetEpoch(frame.Epoch).LastTimestamp, protocol.ToMicroseconds(frame.Timestamp))
-	l.matches[match] = append(arrivals, arrival{nodeapi.Position{FrameID: frame.FrameID, LastTimestamp: lastTimestamp}, now})
 }
 
-// findReleased returns nodeapi.Replica.Released.
-func (l *arrivalLog) findReleased(now time.Duration, match cluster.MatchKey, summary *record.Summary) nodeapi.Position {
-	delay, arrivals := match.GetDelay(), l.matches[match]
+// findReleased returns Released and IsReleaseUnknown of a nodeapi.Replica.
+func (l *arrivalLog) findReleased(now time.Duration, match cluster.MatchKey, summary *record.Summary) (released nodeapi.Position, isUnknown bool) {
+	delay := match.GetDelay()
 	if delay == 0 {
-		return nodeapi.Position{}
-	} else if arrivals == nil {
-		arrivals = []arrival{{getLastPosition(summary), l.openedAt}}
+		return nodeapi.Position{}, false
 	}
-	count := sort.Search(len(arrivals), func(index int) bool { return now-arrivals[index].time < delay })
-	if count == 0 {
-		return nodeapi.Position{}
+	arrivals := l.getArrivals(match, summary)
+	if count := sort.Search(len(arrivals), func(index int) bool { return now-arrivals[index].ArrivedAt < delay }); count > 0 {
+		return arrivals[count-1].Position, false
 	}
-	return arrivals[count-1].Position
+	first := &arrivals[0]
+	hasEarlierFrame := slices.ContainsFunc(summary.Epochs, func(epoch record.EpochSummary) bool {
+		return len(epoch.Frames) > 0 && first.Compare(protocol.FrameID{Epoch: epoch.Epoch, Sequence: epoch.Frames[0].First}) > 0
+	})
+	return nodeapi.Position{}, hasEarlierFrame || first.IsUntimed && first.Sequence > 0
 }
 
-func (l *arrivalLog) listArrivals(now time.Duration, query nodeapi.ArrivalsQuery) (listed []nodeapi.Arrival) {
-	for index, candidate := range l.matches[query.Match] {
-		age := protocol.ToMicroseconds(now - candidate.time)
-		if index > 0 && age < query.MinAge {
+func (l *arrivalLog) listArrivals(now time.Duration, query nodeapi.ArrivalsQuery, summary *record.Summary) (listed []nodeapi.Arrival) {
+	arrivals := l.getArrivals(query.Match, summary)
+	if query.After != (protocol.FrameID{}) {
+		arrivals = arrivals.ListAfter(query.After)
+	}
+	for _, candidate := range arrivals {
+		arrival := candidate.ToArrival(now)
+		if arrival.Age < query.MinAge || len(listed) == nodeapi.MaxArrivalCount {
 			break
-		} else if index > 0 && candidate.Compare(query.After) > 0 && !candidate.isExpired(now, query.Match) {
-			listed = append(listed, nodeapi.Arrival{Position: candidate.Position, Age: age})
+		} else if query.ListsAll || !candidate.IsUntimed && !candidate.IsExpired(now, query.Match.GetDelay()) {
+			listed = append(listed, arrival)
 		}
 	}
 	return listed
@@ -94,9 +97,27 @@ func (s *Store) noteArrival(durable *record.Record) {
 	}
 }
 
+// AddArrivals merges the ages that another node has just sent.
+func (s *Store) AddArrivals(match cluster.MatchKey, received []nodeapi.Arrival) {
+	if len(received) == 0 {
+		return
+	}
+	now := clock.Now() // before the wait for the lock
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if summary, err := s.readSummary(match); err == nil { // ListArrivals fails with the same error
+		s.arrivals.updateArrivals(now, match, &summary, func(arrivals *nodeapi.ArrivalLog) { arrivals.AddArrivals(now, received) })
+	}
+}
+
 // ListArrivals answers a query on nodeapi.ArrivalsPath.
-func (s *Store) ListArrivals(query nodeapi.ArrivalsQuery) []nodeapi.Arrival {
+func (s *Store) ListArrivals(query nodeapi.ArrivalsQuery) ([]nodeapi.Arrival, error) {
+	s.AddArrivals(query.Match, query.Reported)
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.arrivals.listArrivals(clock.Now(), query)
+	summary, err := s.readSummary(query.Match)
+	if err != nil {
+		return nil, err
+	}
+	return s.arrivals.listArrivals(clock.Now(), query, &summary), nil
 }

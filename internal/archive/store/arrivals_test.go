@@ -21,7 +21,7 @@ func newDelayedFrame(match cluster.MatchKey, sequence uint32) *record.Record {
 }
 
 func TestFramesAreReleasedByTheirArrival(t *testing.T) {
-	log := arrivalLog{openedAt: 100 * time.Second, matches: map[cluster.MatchKey][]arrival{}}
+	log := arrivalLog{openedAt: 100 * time.Second, matches: map[cluster.MatchKey]nodeapi.ArrivalLog{}}
 	var summary record.Summary
 	addFrame := func(second int, sequence uint32) {
 		frame := newDelayedFrame(delayedMatch, sequence)
@@ -30,7 +30,7 @@ func TestFramesAreReleasedByTheirArrival(t *testing.T) {
 	}
 	requireReleased := func(now time.Duration, expected uint32) {
 		t.Helper()
-		actual := log.findReleased(now, delayedMatch, &summary)
+		actual, _ := log.findReleased(now, delayedMatch, &summary)
 		if actual.Sequence != expected || actual.LastTimestamp.Duration() != time.Duration(expected)*time.Second {
 			t.Errorf("at %v, %+v is released; expected frame %d", now, actual, expected)
 		}
@@ -48,7 +48,7 @@ func TestFramesAreReleasedByTheirArrival(t *testing.T) {
 
 	addFrame(175, 5)
 	requireReleased(175*time.Second, 2)
-	listed := log.listArrivals(175*time.Second, nodeapi.ArrivalsQuery{Match: delayedMatch, MinAge: 55_000_000})
+	listed := log.listArrivals(175*time.Second, nodeapi.ArrivalsQuery{Match: delayedMatch, MinAge: 55_000_000}, &summary)
 	position := nodeapi.Position{FrameID: protocol.FrameID{Epoch: 1, Sequence: 4}, LastTimestamp: 4_000_000}
 	if expected := []nodeapi.Arrival{{Position: position, Age: 55_000_000}}; !slices.Equal(listed, expected) {
 		t.Errorf("the arrivals are %+v; expected %+v", listed, expected)

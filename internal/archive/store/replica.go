@@ -14,7 +14,7 @@ func (s *Store) GetReplica(match cluster.MatchKey) (replica nodeapi.Replica, err
 	replica.Summary, err = s.readSummary(match)
 	replica.Summary.Ledgers, replica.Resumed = s.getLedgers(match, &replica.Summary), s.resumptions[match]
 	replica.HasLateCopies = s.lateCopies[match]
-	replica.Released = s.arrivals.findReleased(clock.Now(), match, &replica.Summary)
+	replica.Released, replica.IsReleaseUnknown = s.arrivals.findReleased(clock.Now(), match, &replica.Summary)
 	s.mutex.RUnlock()
 	replica.LastFrames = replica.Summary.TakeIndexTimes()
 	if err == nil && !replica.IsStarting {

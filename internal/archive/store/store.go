@@ -189,7 +189,7 @@ func openOnce(options Options) (*Store, error) {
 		}
 		return nil, errors.Join(fmt.Errorf("open the archive in %s: %w", options.Directory, err), s.closeFiles())
 	}
-	s.arrivals = arrivalLog{openedAt: clock.Now(), matches: map[cluster.MatchKey][]arrival{}}
+	s.arrivals = arrivalLog{openedAt: clock.Now(), matches: map[cluster.MatchKey]nodeapi.ArrivalLog{}}
 	s.growBallast()
 	s.isServing.Store(true)
 	s.goroutines.Go(s.committer.run)

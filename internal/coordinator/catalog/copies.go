@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -133,14 +134,17 @@ func (c *Catalog) storeCopies(ctx context.Context, node string, records []cluste
 
 // StoreRecord returns match, merged with the copies of two of its archive nodes once they have stored it.
 func (c *Catalog) StoreRecord(ctx context.Context, match cluster.MatchRecord) (cluster.MatchRecord, error) {
-	replicas, err := c.storeOnQuorum(ctx, match.Archives, match)
+	replicas, err := c.storeOnQuorum(ctx, match.Archives, len(match.Archives), match)
 	merged := nodeapi.MergeRecord(match, replicas)
 	merged.KeepVersion = max(merged.KeepVersion, nodeapi.MergeSummaries(replicas).Manifest.KeepVersion)
 	return merged, err
 }
 
-// storeOnQuorum returns once nodeapi.Quorum of nodes, or all if they are fewer, have stored match.
-func (c *Catalog) storeOnQuorum(ctx context.Context, nodes []string, match cluster.MatchRecord) (replicas []nodeapi.Replica, err error) {
+// storeOnQuorum returns once nodeapi.Quorum of nodes have stored match. nodeCount also counts those that are down,
+// and replaces the quorum if it is lower.
+func (c *Catalog) storeOnQuorum(
+	ctx context.Context, nodes []string, nodeCount int, match cluster.MatchRecord,
+) (replicas []nodeapi.Replica, err error) {
 	responses := make(chan nodeapi.Response[[]nodeapi.Replica], len(nodes))
 	for _, node := range nodes {
 		go func() {
@@ -149,10 +153,11 @@ func (c *Catalog) storeOnQuorum(ctx context.Context, nodes []string, match clust
 		}()
 	}
 	var failures []error
-	for index := 0; index-len(failures) < min(nodeapi.Quorum, len(nodes)); index++ {
+	for index := 0; index-len(failures) < min(nodeapi.Quorum, nodeCount); index++ {
 		if index == len(nodes) {
 			return nil, protocol.Errorf(protocol.CodeUnavailable,
-				"too few archive nodes have stored the change, which may still be in force; repeat it (%v)", errors.Join(failures...))
+				"too few archive nodes have stored the change, which may still be in force; repeat it (%v)",
+				cmp.Or(errors.Join(failures...), errors.New("the others are down")))
 		}
 		if response := <-responses; response.Err != nil {
 			failures = append(failures, response.Err)

@@ -44,12 +44,12 @@ func newScheduleCopy(schedule cluster.MatchRecord) cluster.MatchRecord {
 	return schedule
 }
 
-// StoreSchedule returns nil once two archive nodes, or all that are live, have the schedule or its cancellation.
+// StoreSchedule returns nil once two archive nodes, or all if the cluster has fewer, have the schedule or its cancellation.
 func (c *Catalog) StoreSchedule(ctx context.Context, schedule cluster.MatchRecord) error {
 	if schedule.Incarnation == "" { // it has no schedule key
 		return nil
 	}
-	_, err := c.storeOnQuorum(ctx, c.listScheduleNodes(schedule.Key()), newScheduleCopy(schedule))
+	_, err := c.storeOnQuorum(ctx, c.listScheduleNodes(schedule.Key()), len(c.ListArchives()), newScheduleCopy(schedule))
 	return err
 }
 

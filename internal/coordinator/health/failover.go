@@ -28,7 +28,7 @@ func assessFailover(nodes []cluster.NodeStatus) cluster.Verdict {
 		if isReportingRelay(node) {
 			viewerCount += node.Load.ViewerCount
 		}
-		if isReportingRelay(node) && node.State == stateReady && node != busiest {
+		if isReportingRelay(node) && (node.State == stateReady || node.State == stateSlow) && node != busiest {
 			spareViewerCount += int((1 - node.Load.Utilization) / topology.EstimateViewerCost(&node.Load))
 		}
 	}

@@ -31,6 +31,8 @@ type Match struct {
 	EndRequested bool `json:"end_requested,omitempty"`
 	// Ending marks a live match whose epoch has no encoder, and exists only to hold its End.
 	Ending bool `json:"ending,omitempty"`
+	// HasNoUnreleasedFrames qualifies Ending: the delayed match was interrupted, and spectators know that. Its end is not withheld.
+	HasNoUnreleasedFrames bool `json:"no_unreleased_frames,omitempty"`
 	// BackupKey is the key that a restored record had in its backup. It is cleared once an encoder or a request shows that
 	// the match has not ended since. Until then its changes may be repetitions.
 	BackupKey cluster.MatchKey `json:"backup_key,omitempty"`
@@ -92,7 +94,10 @@ func (m *Match) ImportDeletion() {
 func (m *Match) MarkEnded(last protocol.FrameID) {
 	m.State, m.Abandoned, m.EndedAt = protocol.MatchEnded, false, time.Now().UTC()
 	m.Epoch, m.LastSequence = last.Epoch, last.Sequence
-	m.OriginInstances, m.Ending = nil, false // saves space
+	if m.Ending && m.HasNoUnreleasedFrames {
+		m.ReleasedEnd = m.EndedAt
+	}
+	m.OriginInstances, m.Ending, m.HasNoUnreleasedFrames = nil, false, false // saves space
 	m.CloseLedger()
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sort"
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
@@ -28,51 +27,35 @@ const (
 	maxUntimedCount = 256
 )
 
-// captureBound says that no frame up to a position was captured after time, on this process's clock.
-type captureBound struct {
-	nodeapi.Position
-	time time.Duration
-}
-
-// captureBounds increase in position, and do not decrease in time.
-type captureBounds []captureBound
-
-// mergeBounds keeps, for each position, the earliest time that any bound implies.
-func mergeBounds(bounds []captureBound) captureBounds {
-	slices.SortFunc(bounds, func(a, b captureBound) int { return a.Compare(b.FrameID) })
-	for index := len(bounds) - 2; index >= 0; index-- {
-		bounds[index].time = min(bounds[index].time, bounds[index+1].time)
-	}
-	return bounds
-}
-
-// listSequences returns the frames whose release b determines, by epoch.
-func (b captureBounds) listSequences() map[uint32]cluster.RangeSet {
+// listSequences returns the frames whose release bounds determine, by epoch.
+func listSequences(bounds nodeapi.ArrivalLog) map[uint32]cluster.RangeSet {
 	sequences := map[uint32]cluster.RangeSet{}
-	for _, bound := range b {
+	for _, bound := range bounds {
 		first := max(bound.Sequence, maxUntimedCount+1) - maxUntimedCount
 		sequences[bound.Epoch] = sequences[bound.Epoch].Add(cluster.Range{First: first, Last: bound.Sequence})
 	}
 	return sequences
 }
 
-// estimateCapture takes a frame of listSequences. Only arrivedAt decides its release. A frame that arrived
-// after its successors gets an earlier captureTime from its timestamp, so that a backlog does not pass for fresh.
-func (b captureBounds) estimateCapture(frame *protocol.FrameHeader) (captureTime, arrivedAt time.Duration) {
-	bound := b[sort.Search(len(b), func(index int) bool { return b[index].Compare(frame.FrameID) >= 0 })]
-	if bound.FrameID == frame.FrameID {
-		return bound.time, bound.time
+// estimateCapture takes a frame of listSequences. Only arrivedAt decides its release. A frame without a bound
+// of its own gets an earlier captureTime from its timestamp, so that a backlog does not pass for fresh.
+func estimateCapture(bounds nodeapi.ArrivalLog, frame *protocol.FrameHeader) (captureTime, arrivedAt time.Duration) {
+	index, found := bounds.Find(frame.FrameID)
+	bound := &bounds[index]
+	if captureTime = min(bound.CapturedAt, bound.ArrivedAt); !found {
+		captureTime -= max(bound.LastTimestamp.Duration()-frame.Timestamp, 0)
 	}
-	return bound.time - max(bound.LastTimestamp.Duration()-frame.Timestamp, 0), bound.time
+	return captureTime, bound.ArrivedAt
 }
 
-// followArchive reads ahead while output has subscribers, until ctx ends.
+// followArchive polls the archive nodes while output has subscribers or the queue is not empty, until ctx ends.
 func (l *Line) followArchive(ctx context.Context, output Output) {
 	var pollAt time.Duration
-	for hasFailed := false; wait.Sleep(ctx, subscriberCheckInterval) == nil; {
-		if now := clock.Now(); now >= pollAt && output.SubscriberCount() > 0 {
-			pollAt = now + min(l.key.GetDelay()/minPollCount, maxPollInterval)
-			err := l.readMissingFrames(ctx)
+	for hasFailed, hadSubscribers := false, false; wait.Sleep(ctx, subscriberCheckInterval) == nil; {
+		now, hasSubscribers := clock.Now(), output.SubscriberCount() > 0
+		if hasSubscribers && !hadSubscribers || now >= pollAt && (hasSubscribers || !l.IsEmpty()) {
+			pollAt, hadSubscribers = now+min(l.key.GetDelay()/minPollCount, maxPollInterval), hasSubscribers
+			err := l.pollArchive(ctx, hasSubscribers)
 			if err != nil && !hasFailed && ctx.Err() == nil {
 				l.Logger.Warn("cannot read a delayed match from the archive", "match", l.key.Name(), "error", err)
 			}
@@ -81,8 +64,9 @@ func (l *Line) followArchive(ctx context.Context, output Output) {
 	}
 }
 
-// readMissingFrames adds the stored frames that are due within readAhead, and that the queue lacks.
-func (l *Line) readMissingFrames(ctx context.Context) error {
+// pollArchive applies a deletion or an end, and exchanges the arrivals. With readsFrames, it also adds the stored
+// frames that are due within readAhead, and that the queue lacks.
+func (l *Line) pollArchive(ctx context.Context, readsFrames bool) error {
 	l.mutex.Lock()
 	match, released := l.match, l.queue.released
 	l.mutex.Unlock()
@@ -90,17 +74,22 @@ func (l *Line) readMissingFrames(ctx context.Context) error {
 		return nil
 	}
 	recording := l.Archive.QueryRecording(ctx, &match)
-	l.updateQueue(func(time.Duration) {
+	l.updateQueue(func(now time.Duration) {
 		if l.match = cluster.MergeRecords(recording.Match, l.match); recording.IsDeleted {
 			l.queue.discard()
+		} else if l.match.IsFinished() { // no encoder sends the End of a request
+			l.queue.addEnd(now, protocol.End{Last: protocol.FrameID{Epoch: l.match.Epoch, Sequence: l.match.LastSequence}})
 		}
 	})
 	if recording.IsDeleted || len(recording.Replicas) == 0 {
 		return recording.Err
 	}
-	bounds, stored := l.fetchBounds(ctx, recording.Replicas, released), nodeapi.MergeSummaries(recording.Replicas)
-	sequences := bounds.listSequences()
-	var failures []error
+	if !readsFrames {
+		released = cluster.FinalFloor // asks for no arrival
+	}
+	bounds, err := l.exchangeArrivals(ctx, recording.Replicas, released)
+	l.updateQueue(func(time.Duration) { l.queue.correctCaptureTimes(bounds) })
+	sequences, stored, failures := listSequences(bounds), nodeapi.MergeSummaries(recording.Replicas), []error{err}
 	for _, number := range slices.Sorted(maps.Keys(sequences)) {
 		if epoch := stored.GetEpoch(number); epoch.Descriptor != nil {
 			epoch.Frames = epoch.Frames.Intersect(sequences[number])
@@ -110,27 +99,8 @@ func (l *Line) readMissingFrames(ctx context.Context) error {
 	return errors.Join(failures...)
 }
 
-// fetchBounds ignores the nodes that fail, because each answer is valid by itself.
-func (l *Line) fetchBounds(ctx context.Context, replicas []nodeapi.Replica, after protocol.FrameID) captureBounds {
-	nodes := make([]string, len(replicas))
-	for index := range replicas {
-		nodes[index] = replicas[index].Node
-	}
-	query := nodeapi.ArrivalsQuery{Match: l.key, After: after, MinAge: protocol.ToMicroseconds(l.key.GetDelay() - readAhead)}
-	responses := nodeapi.CallNodes[[]nodeapi.Arrival](ctx, l.Archive, nodes, nodeapi.ArrivalsPath, query)
-	var bounds []captureBound
-	for range nodes {
-		response := <-responses
-		receivedAt := clock.Now() // the ages count from an earlier time, so the transfer can only postpone a release
-		for _, arrival := range response.Body {
-			bounds = append(bounds, captureBound{arrival.Position, receivedAt - arrival.Age.Duration()})
-		}
-	}
-	return mergeBounds(bounds)
-}
-
 // readEpoch adds those of the frames of epoch that the queue lacks.
-func (l *Line) readEpoch(ctx context.Context, replicas []nodeapi.Replica, epoch *record.EpochSummary, bounds captureBounds) error {
+func (l *Line) readEpoch(ctx context.Context, replicas []nodeapi.Replica, epoch *record.EpochSummary, bounds nodeapi.ArrivalLog) error {
 	l.mutex.Lock()
 	missing := l.queue.selectMissing(epoch.Epoch, epoch.Frames)
 	l.mutex.Unlock()
@@ -142,7 +112,7 @@ func (l *Line) readEpoch(ctx context.Context, replicas []nodeapi.Replica, epoch 
 	query := nodeapi.FramesQuery{Match: l.key, Epoch: epoch.Epoch, Range: missing[0], LaterRanges: missing[1:]}
 	return l.Archive.ReadFrames(ctx, replicas, query, func(stored *record.Record) error {
 		var arrivedAt time.Duration
-		stored.CaptureTime, arrivedAt = bounds.estimateCapture(&stored.FrameHeader)
+		stored.CaptureTime, arrivedAt = estimateCapture(bounds, &stored.FrameHeader)
 		l.updateQueue(func(time.Duration) { l.queue.addFrame(&stored.Frame, &config, arrivedAt) })
 		return nil
 	})

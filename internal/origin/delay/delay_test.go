@@ -19,7 +19,7 @@ const testDelay = time.Minute
 
 var testConfig = &protocol.StreamConfig{Epoch: 1, BitrateKbps: 2500}
 
-// recordingOutput has no subscriber, so a Line does not ask the archive.
+// recordingOutput has no subscriber.
 type recordingOutput struct {
 	frames []protocol.FrameHeader
 	events []string
@@ -114,14 +114,14 @@ func TestDeletionEndsTheOutputAtOnce(t *testing.T) {
 }
 
 func TestArchiveSuppliesOnlyTheMissingFramesAtTheirEarliestBound(t *testing.T) {
-	newBound := func(sequence uint32, second int) captureBound {
-		id := protocol.FrameID{Epoch: 1, Sequence: sequence}
-		return captureBound{nodeapi.Position{FrameID: id, LastTimestamp: protocol.Microseconds(sequence) * 1e6}, time.Duration(second) * time.Second}
+	var bounds nodeapi.ArrivalLog
+	for _, bound := range [][2]uint32{{301, 20}, {305, 21}, {301, 10}, {300, 19}} {
+		position := nodeapi.Position{FrameID: protocol.FrameID{Epoch: 1, Sequence: bound[0]}, LastTimestamp: protocol.Microseconds(bound[0]) * 1e6}
+		bounds.AddArrivals(time.Duration(bound[1])*time.Second, []nodeapi.Arrival{{Position: position}})
 	}
-	bounds := mergeBounds([]captureBound{newBound(301, 20), newBound(305, 21), newBound(301, 10), newBound(300, 19)})
 	for sequence, expected := range map[uint32][2]float64{300: {10, 10}, 301: {10, 10}, 302: {18, 21}} {
 		header := protocol.FrameHeader{FrameID: protocol.FrameID{Epoch: 1, Sequence: sequence}, Timestamp: time.Duration(sequence) * time.Second}
-		if captureTime, arrivedAt := bounds.estimateCapture(&header); captureTime.Seconds() != expected[0] || arrivedAt.Seconds() != expected[1] {
+		if captureTime, arrivedAt := estimateCapture(bounds, &header); captureTime.Seconds() != expected[0] || arrivedAt.Seconds() != expected[1] {
 			t.Errorf("frame %d was captured at %v and arrived at %v; expected %v s", sequence, captureTime, arrivedAt, expected)
 		}
 	}
@@ -129,7 +129,7 @@ func TestArchiveSuppliesOnlyTheMissingFramesAtTheirEarliestBound(t *testing.T) {
 	q.addFrame(newFrame(299, 0, 1), testConfig, 0)
 	q.addFrame(newFrame(303, 0, 1), testConfig, time.Hour)
 	q.releaseDue(testDelay)
-	missing := q.selectMissing(1, bounds.listSequences()[1])
+	missing := q.selectMissing(1, listSequences(bounds)[1])
 	if expected := (cluster.RangeSet{{First: 300, Last: 302}, {First: 304, Last: 305}}); !slices.Equal(missing, expected) {
 		t.Errorf("the missing frames are %v; expected %v", missing, expected)
 	}

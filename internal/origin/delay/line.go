@@ -33,12 +33,15 @@ type Line struct {
 	// match names the archive nodes.
 	match    cluster.MatchRecord
 	isClosed bool
+	// arrivals holds the times of the publisher's frames, and cursors how many of them each archive node has got.
+	arrivals nodeapi.ArrivalLog
+	cursors  map[string]*reportCursor
 }
 
 // NewLine returns the line of the match with key, which has a delay. The caller must close it.
 func NewLine(config Config, key cluster.MatchKey, output Output) *Line {
 	ctx, cancel := context.WithCancel(context.Background())
-	l := &Line{Config: config, key: key, cancel: cancel, queue: newQueue(key.GetDelay(), output)}
+	l := &Line{Config: config, key: key, cancel: cancel, queue: newQueue(key.GetDelay(), output), cursors: map[string]*reportCursor{}}
 	l.match.Match, l.match.Incarnation, l.match.State = key.Name(), key, protocol.MatchLive
 	l.timer = time.AfterFunc(never, func() { l.updateQueue(func(time.Duration) {}) })
 	go l.followArchive(ctx, output)
@@ -88,6 +91,7 @@ func (l *Line) TrimReservation() {
 // AddFrame keeps a publisher's frame, whose payload must not change. One that does not fit is later read from the archive.
 func (l *Line) AddFrame(frame *protocol.Frame, config *protocol.StreamConfig) {
 	l.updateQueue(func(now time.Duration) {
+		l.noteArrival(now, &frame.FrameHeader)
 		byteCount := l.queue.byteCount + getMemorySize(frame)
 		if byteCount <= l.reservedBytes || l.Budget.resize(&l.reservedBytes, byteCount) {
 			l.queue.addFrame(frame, config, now)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/protocol"
 )
@@ -94,6 +95,15 @@ func (q *queue) addFrame(frame *protocol.Frame, config *protocol.StreamConfig, a
 		earlier.releaseAt, earlier.CaptureTime = added.releaseAt, min(earlier.CaptureTime, added.releaseAt)
 	}
 	q.entries, q.byteCount = slices.Insert(q.entries, index, added), q.byteCount+getMemorySize(frame)
+}
+
+// correctCaptureTimes applies the captures that the archive nodes have learned since the frames were read.
+func (q *queue) correctCaptureTimes(bounds nodeapi.ArrivalLog) {
+	for _, bound := range bounds {
+		if index, found := q.findEntry(bound.FrameID); found {
+			q.entries[index].CaptureTime = min(q.entries[index].CaptureTime, bound.CapturedAt+q.delay)
+		}
+	}
 }
 
 // addEnd takes an End that was confirmed by now. A repetition does not postpone it.

@@ -12,13 +12,19 @@ import (
 
 // hideUnreleased makes p the plan of a live match whose last frame is the last that its spectator delay has
 // released. Every resource derives from a plan, so none has a later frame or the end. It must precede planEpochs.
-func (p *plan) hideUnreleased() {
+func (p *plan) hideUnreleased() error {
 	if p.key.GetDelay() == 0 || p.match.IsFinished() && !p.match.IsEndWithheld() {
-		return
+		return nil
 	}
-	released := nodeapi.FindReleased(p.sources)
-	if !p.match.IsWithholding() && !p.union.HasEnd() && released.Compare(p.union.GetLastFrame()) >= 0 {
-		return // its interruption is released, and no encoder has returned
+	released, last := nodeapi.FindReleased(p.sources), p.union.GetLastFrame()
+	// The encoder of an alias saves without making its match live.
+	precedesInterruption := p.match.Abandoned && p.match.Match == p.key.Name() && p.match.Decision.GetEpoch(last.Epoch).Frames.Contains(last.Sequence)
+	if !p.match.IsWithholding() && !p.union.HasEnd() && (precedesInterruption || released.Compare(last) >= 0) {
+		return nil // its interruption is released, and no encoder has returned
+	}
+	if released.Epoch == 0 && slices.ContainsFunc(p.sources, isReleaseUnknown) && !slices.ContainsFunc(p.sources, hasTimedFrames) {
+		return protocol.Errorf(protocol.CodeUnavailable,
+			"the archive nodes of match %q have restarted, and do not know yet how much its delay of %v has released", p.match.Match, p.key.GetDelay())
 	}
 	p.union.Epochs = slices.DeleteFunc(p.union.Epochs, func(epoch record.EpochSummary) bool { return epoch.Epoch > released.Epoch })
 	for index := range p.union.Epochs {
@@ -38,4 +44,11 @@ func (p *plan) hideUnreleased() {
 	p.floor = slices.MinFunc([]protocol.FrameID{p.floor, released.FrameID}, protocol.FrameID.Compare)
 	p.lastEpoch, p.isInterrupted, p.isStalled, p.finishedAt = max(released.Epoch, 1), false, false, time.Time{}
 	p.info.State, p.info.Recovered = protocol.MatchLive, false
+	return nil
+}
+
+func isReleaseUnknown(replica nodeapi.Replica) bool { return replica.IsReleaseUnknown }
+
+func hasTimedFrames(replica nodeapi.Replica) bool {
+	return !replica.IsReleaseUnknown && replica.Summary.GetLastFrame().Sequence > 0
 }

@@ -96,7 +96,9 @@ func (s *Service) createPlan(
 		p.info.State = protocol.MatchEnded
 	}
 	if !isUndelayed {
-		p.hideUnreleased()
+		if err := p.hideUnreleased(); err != nil {
+			return nil, err
+		}
 	}
 	if err := p.planEpochs(); err != nil {
 		return nil, cmp.Or(p.quorumError, err) // the former says why nodes did not answer
