@@ -24,6 +24,8 @@ type ReplayTicket struct {
 	// URLs are equivalent, and in the order in which to try them. Each ends with a slash, and needs no token.
 	URLs      []string  `json:"urls"`
 	ExpiresAt time.Time `json:"expires_at"`
+	// Stale is that of a Ticket. Another coordinator may know other relays.
+	Stale bool `json:"stale,omitempty"`
 }
 
 // RecordingIndex is the resource index.json. It lists what the HLS playlist lists.

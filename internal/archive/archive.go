@@ -77,6 +77,7 @@ func Run(ctx context.Context, rt *node.Runtime, config Config) error {
 		return err
 	}
 	rt.SetReadiness(s.checkReadiness)
+	rt.SetSpaceError(store.ErrDiskFull)
 	rt.Membership.SetLoadSource(s.getLoad)
 	return s.run(ctx, func(ctx context.Context) error { return rt.ServeInternalHTTP(ctx, s.newHandler(ctx)) })
 }
@@ -173,13 +174,11 @@ var errStarting = protocol.Errorf(protocol.CodeUnavailable, "the coordinators ha
 func (s *server) checkDisk() error { return cmp.Or(s.store.CheckWritable(), s.store.CheckProgress()) }
 
 func (s *server) checkReadiness() error {
-	if err := s.checkDisk(); err != nil {
-		return err
-	}
-	if s.store.IsStarting() {
+	err := s.checkDisk()
+	if s.store.IsStarting() && (err == nil || errors.Is(err, store.ErrDiskFull)) {
 		return errStarting
 	}
-	return nil
+	return err
 }
 
 func (s *server) getLoad() cluster.Load {

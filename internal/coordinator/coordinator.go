@@ -197,6 +197,7 @@ func newServer(runtime *node.Runtime, config Config) (*server, error) {
 	s.refreshNodes()
 	s.registerMetrics(runtime.Metrics)
 	runtime.SetReadiness(s.store.CheckWritable)
+	runtime.SetSpaceError(store.ErrFull)
 	s.agent.SetReadiness(runtime.CheckReadiness)
 	s.agent.SetLoadSource(func() cluster.Load {
 		return cluster.Load{ComparedArchives: s.catalog.ListComparedNodes(), ObjectStore: s.objects.GetHealth()}

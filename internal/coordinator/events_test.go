@@ -112,3 +112,16 @@ func TestNewEpochRevokesTheTimeOfAnInterruption(t *testing.T) {
 	testenv.Must(f.requestGrant("final"))(t)
 	requireEqual(t, "RevokedEnd", testenv.Must(f.lastStore.GetMatch(t.Context(), "final"))(t).RevokedEnd, interruptedAt)
 }
+
+func TestEachEventHasAHigherVersionThanTheOneBeforeIt(t *testing.T) {
+	t.Parallel()
+	f := startFixtureWithWebhooks(t, Config{AbandonTimeout: time.Hour})
+	f.startMatch(0, "final")
+	testenv.RequireNoError(t, f.callUntilFinal(http.MethodPost, "/v1/matches/final/end"))
+	events, _, err := f.lastStore.ListEvents(t.Context(), 100)
+	testenv.RequireNoError(t, err)
+	if len(events) != 3 || events[0].Version >= events[1].Version || events[1].Version >= events[2].Version ||
+		events[2].Version > f.getRecord(0, "final").RecordVersion {
+		t.Errorf("the events are %+v; expected three with increasing versions, of which none exceeds the record's", events)
+	}
+}

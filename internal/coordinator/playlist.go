@@ -22,7 +22,9 @@ import (
 const (
 	// variantLifetime keeps the queries to archive nodes independent of the number of viewers.
 	variantLifetime = 10 * time.Second
-	maxVariantCount = 4096
+	// provisionalVariantLifetime applies while the next saved or released frame can bring another epoch's tracks.
+	provisionalVariantLifetime = time.Second
+	maxVariantCount            = 4096
 )
 
 // variantKey changes with each epoch, which can bring another codec, and when the bit rates become final.
@@ -38,7 +40,10 @@ type variantKey struct {
 // attributes are equal, which makes players treat them as backups of each other.
 func (s *server) newPlaylistResponder() replayResponder {
 	variants := otter.Must(&otter.Options[variantKey, variant]{
-		MaximumSize: maxVariantCount, ExpiryCalculator: otter.ExpiryWriting[variantKey, variant](variantLifetime),
+		MaximumSize: maxVariantCount,
+		ExpiryCalculator: otter.ExpiryWritingFunc(func(entry otter.Entry[variantKey, variant]) time.Duration {
+			return entry.Value.getLifetime(entry.Key)
+		}),
 	})
 	return func(w http.ResponseWriter, request *http.Request, issued issuedReplay) error {
 		match := &issued.match
@@ -63,7 +68,18 @@ func (s *server) newPlaylistResponder() replayResponder {
 }
 
 // variant has the attributes of EXT-X-STREAM-INF, and the name of the media playlist below a signed URL.
-type variant struct{ attributes, name string }
+type variant struct {
+	attributes, name string
+	// lastEpoch is the last one that it describes.
+	lastEpoch uint32
+}
+
+func (v variant) getLifetime(key variantKey) time.Duration {
+	if key.isHidden || !key.isFinished && v.lastEpoch < key.epoch {
+		return provisionalVariantLifetime
+	}
+	return variantLifetime
+}
 
 func (s *server) describeVariant(ctx context.Context, match *cluster.MatchRecord) (variant, error) {
 	answers, reader, err := s.archiveClient.OpenRecording(ctx, match)
@@ -108,9 +124,10 @@ func (s *server) describeHiddenVariant(ctx context.Context, match *cluster.Match
 // because its start may be a still picture.
 func formatVariant(stored *record.Summary, measured nodeapi.Variant, isFinished bool) variant {
 	var configs []protocol.StreamConfig
+	var lastEpoch uint32
 	for _, epoch := range stored.Epochs {
 		if epoch.Descriptor != nil && len(epoch.Frames) > 0 {
-			configs = append(configs, epoch.Descriptor.Config)
+			configs, lastEpoch = append(configs, epoch.Descriptor.Config), epoch.Epoch
 		}
 	}
 	var videoCodecs, audioCodecs []string
@@ -131,7 +148,7 @@ func formatVariant(stored *record.Summary, measured nodeapi.Variant, isFinished 
 		videoCodecs = append(videoCodecs, format.Codec)
 		width, height = max(width, format.Width), max(height, format.Height)
 	}
-	described := variant{attributes: fmt.Sprintf("BANDWIDTH=%d", measured.Peak), name: "media.m3u8"}
+	described := variant{attributes: fmt.Sprintf("BANDWIDTH=%d", measured.Peak), name: "media.m3u8", lastEpoch: lastEpoch}
 	if isFinished {
 		described.attributes += fmt.Sprintf(",AVERAGE-BANDWIDTH=%d", measured.Average)
 	}

@@ -33,7 +33,8 @@ func (s *server) issueReplayTicket(
 	now := time.Now()
 	urlToken, expiresAt, err := s.security.SignURLToken(match, token, now)
 	ticket := protocol.ReplayTicket{Match: match.Match, Incarnation: string(match.Key()), ExpiresAt: expiresAt}
-	if s.config.ReplayURL != "" && err == nil {
+	// No relay can refuse the shared URL to a revoked subject, so it needs a current list of revocations.
+	if s.config.ReplayURL != "" && err == nil && (token.Subject == "" || s.store.IsCacheCurrent()) {
 		var sharedToken string
 		token.Subject = "" // a cache would store the recording once for each viewer
 		sharedToken, _, err = s.security.SignURLToken(match, token, now)
@@ -78,6 +79,9 @@ func (s *server) newReplayHandler(respond replayResponder) http.Handler {
 		}
 		if err == nil {
 			w.Header().Set("Cache-Control", "no-store")
+			if ticket.Stale = match.IsStale; ticket.Stale {
+				w.Header().Set(protocol.StaleHeader, "true")
+			}
 			err = respond(w, request, issuedReplay{match.MatchRecord, ticket})
 		}
 		if err != nil {

@@ -60,8 +60,12 @@ func TestRevocationSurvivesLateRequestsAndTheLossOfTheQuorum(t *testing.T) {
 
 	f.stopNodes("coordinator-0", "coordinator-1", "coordinator-2", "relay-0")
 	f.startNodes("coordinator-0", "relay-0")
-	f.waitForCondition("the relay has a list", func() bool { return f.agents["relay-0"].GetRevocations() != nil })
-	testenv.RequireCode(t, f.agents["relay-0"].GetRevocations().CheckSubject(revocation.HashSubject("42"), time.Now()), protocol.CodeRevoked)
+	f.waitForCondition("the relay has an answer", func() bool { return len(f.agents["relay-0"].View().Nodes) > 0 })
+	requireEqual(t, "the relay has a list without a quorum", f.agents["relay-0"].GetRevocations() != nil, false)
 	token := testenv.Must(f.layout.Minter.MintForViewer(auth.ScopeWatch, "final", auth.Viewer{Subject: "42"}, time.Hour))(t)
 	testenv.RequireCode(t, f.callWithToken(0, token, http.MethodPost, "/v1/matches/final/watch", nil), protocol.CodeRevoked)
+
+	f.startNodes("coordinator-1", "coordinator-2")
+	f.waitForCondition("the relay has a list", func() bool { return f.agents["relay-0"].GetRevocations() != nil })
+	testenv.RequireCode(t, f.agents["relay-0"].GetRevocations().CheckSubject(revocation.HashSubject("42"), time.Now()), protocol.CodeRevoked)
 }

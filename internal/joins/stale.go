@@ -16,3 +16,16 @@ func MarkStale(list protocol.MatchList, isStale bool) protocol.MatchList {
 	}
 	return list
 }
+
+// IsMarkedStale reports whether body is a list, a description or a ticket with Stale.
+func IsMarkedStale(body any) bool {
+	switch body := body.(type) {
+	case protocol.MatchList:
+		return body.Stale
+	case protocol.MatchInfo:
+		return body.Stale
+	case protocol.Ticket:
+		return body.Stale
+	}
+	return false
+}

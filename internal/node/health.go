@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -23,6 +24,10 @@ const (
 // It is for faults that concern only a load balancer, and are not reported to the coordinators.
 func (rt *Runtime) SetPublicReadiness(check func() error) { rt.publicReadiness.Store(&check) }
 
+// SetSpaceError names the readiness error for a lack of space, which /readyz of --health-listen ignores. An orchestrator
+// would otherwise stop the rolling update that frees space at its first node.
+func (rt *Runtime) SetSpaceError(err error) { rt.spaceError.Store(&err) }
+
 // finishLoadSample is the membership agent's last step in sampling a heartbeat, after the role has reported its load.
 func (rt *Runtime) finishLoadSample() utilization.HostStatus {
 	rt.loadSampleTime.Store(int64(clock.Now()))
@@ -35,8 +40,9 @@ func (rt *Runtime) isResponsive() bool {
 }
 
 func (rt *Runtime) acceptsClients() bool {
-	check := rt.publicReadiness.Load()
-	return rt.isResponsive() && rt.CheckReadiness() == nil && (check == nil || (*check)() == nil)
+	check, spaceError, err := rt.publicReadiness.Load(), rt.spaceError.Load(), rt.CheckReadiness()
+	isReady := err == nil || spaceError != nil && errors.Is(err, *spaceError)
+	return rt.isResponsive() && isReady && (check == nil || (*check)() == nil)
 }
 
 // serveHealthHTTP uses neither TLS nor tokens, so its answers contain no reason.

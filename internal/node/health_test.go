@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -120,4 +121,13 @@ func TestUnfinishedRequestBodiesDoNotBlockHealthChecks(t *testing.T) {
 	}
 	f.finishLoadSample()
 	testenv.RequireEqual(t, "/healthz", f.fetchAnswer("/healthz"), healthyAnswer)
+}
+
+func TestHealthListenerIgnoresALackOfSpace(t *testing.T) {
+	f, errFull := startHealthFixture(t), errors.New("full")
+	f.SetSpaceError(errFull)
+	f.SetReadiness(func() error { return fmt.Errorf("%w: delete matches", errFull) })
+	f.requireAnswers("without space", healthyAnswer, healthyAnswer)
+	f.SetReadiness(func() error { return errors.New("starting") })
+	f.requireAnswers("at the start", healthyAnswer, unhealthyAnswer)
 }

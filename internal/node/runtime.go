@@ -52,6 +52,7 @@ type Runtime struct {
 	healthListener             *net.TCPListener
 	drainTimeout               time.Duration
 	readiness, publicReadiness atomic.Pointer[func() error]
+	spaceError                 atomic.Pointer[error]
 	// loadSampleTime is the clock.Now of the latest heartbeat.
 	loadSampleTime atomic.Int64
 	draining       atomic.Bool

@@ -29,7 +29,7 @@ type Event struct {
 	Revision int64 `json:"-"`
 }
 
-// prepareEvents returns the writes of the events that storing match causes.
+// prepareEvents returns the writes of the events that storing match causes. Each event takes a version of match.
 func (s *Store) prepareEvents(ctx context.Context, match *Match) (writes []clientv3.Op, err error) {
 	if s.config.DeriveEvents == nil {
 		return nil, nil
@@ -41,6 +41,9 @@ func (s *Store) prepareEvents(ctx context.Context, match *Match) (writes []clien
 	now := time.Now().UTC()
 	for index, event := range s.config.DeriveEvents(&previous, match) {
 		event.ID, event.Time = fmt.Sprintf("evt_%016x%d%.10s", now.UnixNano(), index, rand.Text()), now
+		if index > 0 {
+			match.RecordVersion++ // the write adds the last one
+		}
 		event.Version = match.RecordVersion + 1
 		value, err := json.Marshal(event)
 		if err != nil {

@@ -105,19 +105,16 @@ func (s *Store) ReadRevocations(ctx context.Context) (*Revocations, error) {
 }
 
 // FindRevocationUpdate returns what a relay with knownVersion lacks, or nil. A version that the cache has not
-// passed through may be a later one, so only a list that a quorum confirms replaces it.
+// passed through may be a later one, as may the one that a relay had before its restart. Only a list that a quorum confirms replaces those.
 func (s *Store) FindRevocationUpdate(ctx context.Context, knownVersion string) *revocation.Update {
 	if !s.IsLoaded() {
 		return nil
 	}
 	current, updates := s.getRevocationState()
-	switch knownVersion {
-	case current.Version:
+	if knownVersion == current.Version {
 		return nil
-	case "":
-		return &revocation.Update{List: current.List}
 	}
-	followsKnown := func(update revocation.Update) bool { return update.BaseVersion == knownVersion }
+	followsKnown := func(update revocation.Update) bool { return knownVersion != "" && update.BaseVersion == knownVersion }
 	if index := slices.IndexFunc(updates, followsKnown); index >= 0 {
 		return revocation.MergeUpdates(updates[index:])
 	}

@@ -107,6 +107,8 @@ type Store struct {
 	config    Config
 	follower  atomic.Pointer[indexFollower] // replaced before loadCount increases
 	hasQuorum atomic.Bool
+	// watchedRevision is one through which the cache has every change.
+	watchedRevision atomic.Int64
 	// currentUntil is maxCacheAge after the clock reading at which the last successful linearizable read began.
 	currentUntil atomic.Int64
 	loadCount    atomic.Uint64
@@ -141,10 +143,28 @@ func (s *Store) confirmCache(
 ) (*clientv3.GetResponse, error) {
 	startedAt := clock.Now()
 	response, err := client.Get(ctx, s.config.Prefix+currentPrefix, options...)
-	if err == nil {
+	// After a pause or a partition, the watch lacks the changes of that time. A read with options replaces the cache.
+	needsWatch := len(options) == 0 && clock.Now() >= time.Duration(s.currentUntil.Load())
+	if err == nil && (!needsWatch || s.waitForWatch(ctx, client, response.Header.Revision)) {
 		s.currentUntil.Store(int64(startedAt + maxCacheAge))
 	}
 	return response, err
+}
+
+// waitForWatch reports whether the cache has every change through revision within quorumCheckInterval.
+func (s *Store) waitForWatch(ctx context.Context, client *clientv3.Client, revision int64) bool {
+	ctx, cancel := context.WithTimeout(ctx, quorumCheckInterval)
+	defer cancel()
+	// The context's metadata selects the stream of the watch, which has no event for a change of another key.
+	if s.watchedRevision.Load() < revision && client.RequestProgress(clientv3.WithRequireLeader(ctx)) != nil {
+		return false
+	}
+	for s.watchedRevision.Load() < revision {
+		if wait.Sleep(ctx, cachePollInterval) != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // LoadCount increases whenever the store connects to etcd, which may then have older contents.
@@ -192,6 +212,7 @@ func (s *Store) followChanges(ctx context.Context, client *clientv3.Client) erro
 	if err := s.replaceAll(response.Header.Revision, response.Kvs); err != nil {
 		return err
 	}
+	s.watchedRevision.Store(response.Header.Revision)
 	follower := newIndexFollower()
 	s.follower.Store(follower)
 	s.loadCount.Add(1)
@@ -208,6 +229,10 @@ func (s *Store) followChanges(ctx context.Context, client *clientv3.Client) erro
 	for changes := range client.Watch(clientv3.WithRequireLeader(ctx), prefix, clientv3.WithPrefix(), clientv3.WithRev(response.Header.Revision+1)) {
 		if err := errors.Join(changes.Err(), s.applyEvents(changes.Events)); err != nil {
 			return err
+		} else if changes.IsProgressNotify() {
+			s.watchedRevision.Store(changes.Header.Revision)
+		} else {
+			s.watchedRevision.Store(max(s.watchedRevision.Load(), s.getRevision()))
 		}
 	}
 	return nil

@@ -84,7 +84,7 @@ func (f *forwarder) serveRequest(w http.ResponseWriter, request *http.Request, p
 		return
 	}
 	defer response.Body.Close()
-	for _, name := range []string{"Content-Type", "Cache-Control", "Location", protocol.MatchVersionHeader} {
+	for _, name := range []string{"Content-Type", "Cache-Control", "Location", protocol.MatchVersionHeader, protocol.StaleHeader} {
 		w.Header()[name] = response.Header[name]
 	}
 	w.WriteHeader(response.StatusCode)

@@ -123,6 +123,9 @@ func (g *Gateway) handleEndpoint(endpoint joins.Endpoint, handler snapshotHandle
 			body, isAnswered = handler(latest, request, token)
 		}
 		if isAnswered {
+			if joins.IsMarkedStale(body) {
+				w.Header().Set(protocol.StaleHeader, "true")
+			}
 			httpapi.WriteJSON(w, http.StatusOK, body)
 		} else {
 			g.forwardRequest(w, request)

@@ -121,6 +121,9 @@ func (l *ServerList) sendAttempts(ctx context.Context, request Request) (*http.R
 	results := make(chan attemptResult)
 	var failures attemptFailures
 	var winnerDeadline <-chan time.Time
+	var unavailable []int // the servers that have answered CodeUnavailable, and have not been asked again
+	var repeatCount int   // the repetitions in progress
+	isRepeated := map[int]bool{}
 	for startedCount := 0; ; {
 		if startedCount < attemptLimit {
 			go l.runAttempt(ctx, undecided, &request, (first+startedCount)%len(l.URLs), results)
@@ -129,6 +132,14 @@ func (l *ServerList) sendAttempts(ctx context.Context, request Request) (*http.R
 		var result attemptResult
 		select {
 		case <-time.After(hedgeDelay):
+			// A server that hangs must not hide that the others have elected a new leader meanwhile.
+			if startedCount == attemptLimit && failures.count < attemptLimit && !request.IsFromAudience() && winnerDeadline == nil {
+				for _, index := range unavailable {
+					go l.runAttempt(ctx, undecided, &request, index, results)
+					isRepeated[index], repeatCount = true, repeatCount+1
+				}
+				unavailable = nil
+			}
 			continue
 		case <-winnerDeadline:
 			return nil, failures.selectError()
@@ -145,8 +156,14 @@ func (l *ServerList) sendAttempts(ctx context.Context, request Request) (*http.R
 		if !isAnswer {
 			attemptLimit = min(attemptLimit+1, len(l.URLs)) // that server has done no work
 		}
+		if isAnswer && protocol.AsError(result.err).Code == protocol.CodeUnavailable {
+			unavailable = append(unavailable, result.index)
+		}
 		isOverloaded := failures.addError(result.err)
-		if failures.count == attemptLimit || (isAnswer || result.isHandshakeReset) && isOverloaded && request.IsFromAudience() {
+		if isRepeated[result.index] {
+			failures.count, repeatCount = failures.count-1, repeatCount-1
+		}
+		if failures.count == attemptLimit && repeatCount == 0 || (isAnswer || result.isHandshakeReset) && isOverloaded && request.IsFromAudience() {
 			l.preferred.Store(int64((first + startedCount) % len(l.URLs)))
 			return nil, failures.selectError()
 		}

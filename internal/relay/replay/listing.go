@@ -111,6 +111,17 @@ func chooseListing(previous, next *listing) *listing {
 	return &kept
 }
 
+// refuseOutdatedPlaylist takes the age of the last plan without an error. Other relays may have listed further
+// segments since then, so a player must get an error and move to one of them.
+func (l *listing) refuseOutdatedPlaylist(age time.Duration) *listing {
+	if l.index.Complete || l.index.Error == nil || l.playlistError != nil || age <= maxSnapshotAge {
+		return l
+	}
+	refusing := *l
+	refusing.playlistError = l.index.Error
+	return &refusing
+}
+
 // document is a playlist or an index. Viewers of a live match poll it, and it grows with the match.
 type document struct {
 	plain         []byte

@@ -184,3 +184,20 @@ func TestOnlyAnInterruptedMatchListsSegmentsAfterAnOpenGap(t *testing.T) {
 		}
 	}
 }
+
+func TestKeptPlaylistIsRefusedOnceOtherRelaysMayHaveALongerOne(t *testing.T) {
+	var frames irregularFrames
+	for index := range 10 {
+		frames = append(frames, protocol.FrameHeader{Timestamp: time.Duration(index) * time.Second})
+	}
+	for name, test := range map[string]struct {
+		configure func(*plan)
+		age       time.Duration
+		isRefused bool
+	}{"recent": {nil, maxSnapshotAge, false}, "old": {nil, maxSnapshotAge + 1, true}, "finished": {endMatch, time.Hour, false}} {
+		kept := chooseListing(frames.buildListing(5, test.configure), frames.buildListing(9, loseQuorum))
+		if isRefused := kept.refuseOutdatedPlaylist(test.age).playlistError != nil; isRefused != test.isRefused || kept.playlistError != nil {
+			t.Errorf("%s: the playlist is refused: %t; the kept listing has the error %v", name, isRefused, kept.playlistError)
+		}
+	}
+}

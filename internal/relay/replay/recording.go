@@ -64,6 +64,8 @@ type recording struct {
 	// The refresh in progress owns these. listed is the listing of the last snapshot without an error.
 	frames archiveIndex
 	listed *listing
+	// confirmedAt is the takenAt of the last snapshot whose own index had no error.
+	confirmedAt time.Duration
 
 	mutex     sync.Mutex
 	latest    *snapshot
@@ -145,8 +147,11 @@ func (r *recording) refreshSnapshot() {
 		next.listing, next.err = r.frames.buildListing(ctx, next.newestPlan)
 	}
 	if next.err == nil {
+		if next.listing.index.Error == nil {
+			r.confirmedAt = next.takenAt
+		}
 		r.listed = chooseListing(r.listed, next.listing)
-		next.listing = r.listed
+		next.listing = r.listed.refuseOutdatedPlaylist(next.takenAt - r.confirmedAt)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
