@@ -37,4 +37,4 @@ Archive nodes would keep them in memory with the arrivals. An age at the time of
 to the node's clock, rounding the capture down and the arrival up. A record has one encoding on the wire and on disk, so this needs a new version of
 the append protocol, negotiated during upgrades. That changes the path that saves every match, and has not been built.
 
-**Test.** `TestKnownBugBP86AgeOfAFrameFromTheArchiveOmitsItsSaveLatency`. Its input is the ambiguous case above, so the fix must add the capture time to it.
+**Fixed later** without a new append protocol, as [WA260](wa260-old-delayed-frames.md). Its tests replace the expected failure.

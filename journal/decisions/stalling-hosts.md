@@ -1,6 +1,6 @@
 # Hosts that withhold CPU time
 
-Status: current. Package: `internal/node/stall`.
+Status: partly superseded, by [HG162](../bugs/hg162-placement-overloads-steady-hosts.md). Package: `internal/node/stall`.
 
 ## Problem
 

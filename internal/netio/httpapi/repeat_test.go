@@ -37,7 +37,7 @@ func TestUnavailableServersAreAskedAgainWhileOneHangs(t *testing.T) {
 				servers, startedAt := &ServerList{URLs: []string{"http://a.test", "http://hung.test", "http://b.test"}}, time.Now()
 				servers.preferred.Store(first)
 				client := &http.Client{Transport: electingTransport{startedAt.Add(election)}}
-				response, err := servers.SendToAny(t.Context(), Request{Client: client, Method: http.MethodGet, Path: "/v1/status"})
+				response, err := servers.SendToAny(t.Context(), Request{Client: client, Method: http.MethodGet, Path: "/"})
 				if err == nil {
 					testenv.RequireNoError(t, response.Body.Close())
 				}
