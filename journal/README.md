@@ -159,6 +159,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 ## Tracks and media
 
 - [A spectator delay that reads no wall clock](decisions/spectator-delay.md)
+- [Who knows the times of a delayed match](decisions/delay-times.md)
 - [Timed events without state in servers](decisions/timed-events.md)
 - [The first OBS recipe lost frames and reported success](decisions/obs-recipe-too-slow.md)
 - [One rule for an input's timestamps](decisions/timeline-rule.md)

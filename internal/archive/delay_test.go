@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -92,10 +93,8 @@ func (w *testWriter) waitForArrival(node string, isExpected func(nodeapi.Arrival
 	w.cluster.t.Helper()
 	testenv.WaitUntil(w.cluster.t, testTimeout, func() error {
 		arrivals, err := w.cluster.nodes[node].store.ListArrivals(nodeapi.ArrivalsQuery{Match: w.assignment.Key(), ListsAll: true})
-		for _, arrival := range arrivals {
-			if isExpected(arrival) {
-				return nil
-			}
+		if slices.ContainsFunc(arrivals, isExpected) {
+			return nil
 		}
 		return errors.Join(err, fmt.Errorf("%s has the arrivals %+v", node, arrivals))
 	})

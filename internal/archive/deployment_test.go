@@ -185,7 +185,7 @@ func (d *deployment) addArchiveWithDisk(disk *archivetest.Disk) *deployedArchive
 }
 
 func (d *deployment) startArchive(a *deployedArchive) {
-	disk, delayID := a.disk, nodeIDs[slices.Index(d.archives, a)%len(nodeIDs)]
+	disk, delayID := a.disk, nodeIDs[int(a.id[len(a.id)-1]-'0')%len(nodeIDs)]
 	opened := make(chan struct{})
 	a.runtime = d.startNode(a.id, func(ctx context.Context, runtime *node.Runtime) error {
 		peers := nodeapi.NewClient(runtime.Membership.View, nil)

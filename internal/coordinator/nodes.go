@@ -108,11 +108,12 @@ func (t *nodeTable) mergeView(now time.Duration, view *cluster.View, unconfirmed
 		isSilent := report.ReceivedAt == 0 || now-report.ReceivedAt >= membership.LivenessTimeout
 		// The other coordinators' views lag behind an exit by a heartbeat.
 		hasJustStopped := report.Role.IsStateless() && report.Draining && now-report.ReceivedAt < membership.LivenessTimeout
-		if node.Live && !report.Live && !hasJustStopped && cmp.Or(report.Role, node.Role) == node.Role {
+		switch {
+		case node.Live && !report.Live && !hasJustStopped && cmp.Or(report.Role, node.Role) == node.Role:
 			report.Node, report.Ready = node, report.Ready || report.ReceivedAt == 0
-		} else if !isKnown {
+		case !isKnown:
 			continue
-		} else if isSilent && !node.Live {
+		case isSilent && !node.Live:
 			report.Live = false // this coordinator's registry keeps it only because of an overload
 		}
 		report.IsUnconfirmed = isSilent && report.Live && unconfirmed[id]

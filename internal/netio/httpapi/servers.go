@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -121,9 +122,6 @@ func (l *ServerList) sendAttempts(ctx context.Context, request Request) (*http.R
 	results := make(chan attemptResult)
 	var failures attemptFailures
 	var winnerDeadline <-chan time.Time
-	var unavailable []int // the servers that have answered CodeUnavailable, and have not been asked again
-	var repeatCount int   // the repetitions in progress
-	isRepeated := map[int]bool{}
 	for startedCount := 0; ; {
 		if startedCount < attemptLimit {
 			go l.runAttempt(ctx, undecided, &request, (first+startedCount)%len(l.URLs), results)
@@ -134,11 +132,7 @@ func (l *ServerList) sendAttempts(ctx context.Context, request Request) (*http.R
 		case <-time.After(hedgeDelay):
 			// A server that hangs must not hide that the others have elected a new leader meanwhile.
 			if startedCount == attemptLimit && failures.count < attemptLimit && !request.IsFromAudience() && winnerDeadline == nil {
-				for _, index := range unavailable {
-					go l.runAttempt(ctx, undecided, &request, index, results)
-					isRepeated[index], repeatCount = true, repeatCount+1
-				}
-				unavailable = nil
+				failures.repeatUnavailable(func(index int) { go l.runAttempt(ctx, undecided, &request, index, results) })
 			}
 			continue
 		case <-winnerDeadline:
@@ -156,14 +150,8 @@ func (l *ServerList) sendAttempts(ctx context.Context, request Request) (*http.R
 		if !isAnswer {
 			attemptLimit = min(attemptLimit+1, len(l.URLs)) // that server has done no work
 		}
-		if isAnswer && protocol.AsError(result.err).Code == protocol.CodeUnavailable {
-			unavailable = append(unavailable, result.index)
-		}
-		isOverloaded := failures.addError(result.err)
-		if isRepeated[result.index] {
-			failures.count, repeatCount = failures.count-1, repeatCount-1
-		}
-		if failures.count == attemptLimit && repeatCount == 0 || (isAnswer || result.isHandshakeReset) && isOverloaded && request.IsFromAudience() {
+		isOverloaded := failures.addError(result.index, result.err)
+		if failures.count == attemptLimit && len(failures.repeating) == 0 || (isAnswer || result.isHandshakeReset) && isOverloaded && request.IsFromAudience() {
 			l.preferred.Store(int64((first + startedCount) % len(l.URLs)))
 			return nil, failures.selectError()
 		}
@@ -173,11 +161,29 @@ func (l *ServerList) sendAttempts(ctx context.Context, request Request) (*http.R
 // attemptFailures holds the last error of each kind, in order of precedence.
 type attemptFailures struct {
 	stale, overloaded, answered, last, foreign error
-	count                                      int
+	// count is that of the servers that have failed.
+	count int
+	// unavailable holds the servers that have answered CodeUnavailable, and repeating those that are being asked again.
+	unavailable, repeating []int
 }
 
-func (f *attemptFailures) addError(err error) (isOverloaded bool) {
-	if f.count++; isForeign(err) && !protocol.AsError(err).IsRetryable() {
+func (f *attemptFailures) repeatUnavailable(startAttempt func(index int)) {
+	for _, index := range f.unavailable {
+		startAttempt(index)
+	}
+	f.unavailable, f.repeating = nil, append(f.repeating, f.unavailable...)
+}
+
+func (f *attemptFailures) addError(index int, err error) (isOverloaded bool) {
+	if position := slices.Index(f.repeating, index); position >= 0 {
+		f.repeating = slices.Delete(f.repeating, position, position+1)
+	} else {
+		f.count++
+	}
+	if !IsConnectionError(err) && protocol.AsError(err).Code == protocol.CodeUnavailable {
+		f.unavailable = append(f.unavailable, index)
+	}
+	if isForeign(err) && !protocol.AsError(err).IsRetryable() {
 		f.foreign = err
 		return false
 	}

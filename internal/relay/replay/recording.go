@@ -147,7 +147,7 @@ func (r *recording) refreshSnapshot() {
 		next.listing, next.err = r.frames.buildListing(ctx, next.newestPlan)
 	}
 	if next.err == nil {
-		if next.listing.index.Error == nil {
+		if next.index.Error == nil {
 			r.confirmedAt = next.takenAt
 		}
 		r.listed = chooseListing(r.listed, next.listing)
