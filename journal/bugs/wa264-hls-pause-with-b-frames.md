@@ -10,4 +10,4 @@
 
 **Cost.** Those segments have new names, so during a rolling upgrade a relay of the other release does not serve them.
 
-**What remains.** If a GOP of over 10 s forces a cut between such a picture and the pause, the earlier segment may be listed before the pause is known, and keeps its offset.
+**What remains** is WA320. If a GOP of over 10 s forces a cut between such a picture and the pause, the earlier segment may be listed before the pause is known, and keeps its offset.
