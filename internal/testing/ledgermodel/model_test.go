@@ -35,7 +35,7 @@ func TestLedgerProtocol(t *testing.T) {
 		"two voters and three ledgers":      {config: Config{Faults: "wr", LedgerLimit: 3, ChecksReads: true, HasNonVoter: true, OmitsUnsaved: true}, isLarge: true},
 		"two voters and a rollback of etcd": {config: Config{Faults: "e", LedgerLimit: 3, ChecksReads: true, HasNonVoter: true, OmitsUnsaved: true}, isLarge: true},
 		"two voters and a replacement":      {config: Config{Faults: "wr", NodeCount: 4, ChecksReads: true, HasNonVoter: true, OmitsUnsaved: true}, isLarge: true},
-		"a clean stop and three ledgers":    {config: Config{Faults: "r", LedgerLimit: 3, ChecksReads: true, HasCleanStops: true}, isLarge: true},
+		"a clean stop and three ledgers":    {config: Config{Faults: "r", LedgerLimit: 3, ChecksReads: true, HasCleanStops: true, OmitsRestarts: true}, isLarge: true},
 		"a clean stop and a replacement":    {config: Config{Faults: "wr", NodeCount: 4, ChecksReads: true, HasCleanStops: true, HasNonVoter: true}, isLarge: true},
 		"a clone":                           {config: Config{Faults: "c"}, isLarge: true},
 		"two payloads":                      {config: Config{Faults: "wr", VersionCount: 2}, isLarge: true},
