@@ -7,6 +7,9 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
 )
 
 func TestPlainRTMPFromAnotherHostNeedsTheOperatorsConsent(t *testing.T) {
@@ -67,4 +70,13 @@ func TestStreamsOfAMatchRequestTheirGrantsInOrder(t *testing.T) {
 			t.Errorf("the events are %q, and %d turns remain; expected %q", events, len(queue.latest), expected)
 		}
 	})
+}
+
+func TestNodeThatIsCutOffOrFullAsksForNoEncoders(t *testing.T) {
+	streams, stream := &streamSet{limit: 1}, new(streamStatus)
+	testenv.RequireCode(t, checkNewEncoders(streams, false), protocol.CodeUnavailable)
+	testenv.RequireNoError(t, streams.addStream(stream))
+	testenv.RequireCode(t, checkNewEncoders(streams, true), protocol.CodeOverloaded)
+	streams.removeStream(stream)
+	testenv.RequireNoError(t, checkNewEncoders(streams, true))
 }

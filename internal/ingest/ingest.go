@@ -79,6 +79,7 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) error {
 	s.registerMetrics()
 	s.Membership.SetLoadSource(s.streams.getLoad)
 	s.SetReadiness(s.checkReadiness)
+	s.SetPublicReadiness(func() error { return checkNewEncoders(&s.streams, s.Membership.ReachesCoordinator()) })
 
 	var connections sync.WaitGroup
 	defer connections.Wait()
@@ -116,6 +117,15 @@ func (s *server) checkReadiness() error {
 		return protocol.Errorf(protocol.CodeUnavailable, "%s has not reached a coordinator yet", s.Self.ID)
 	}
 	return nil
+}
+
+// checkNewEncoders returns why a load balancer should choose another node. An encoder that still
+// arrives while no coordinator answers is accepted, and waits for one.
+func checkNewEncoders(streams *streamSet, reachesCoordinator bool) error {
+	if !reachesCoordinator {
+		return protocol.Errorf(protocol.CodeUnavailable, "this ingest node reaches no coordinator")
+	}
+	return streams.checkLimit()
 }
 
 func (s *server) listCoordinatorURLs() (urls []string) {

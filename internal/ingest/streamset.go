@@ -61,11 +61,18 @@ type streamSet struct {
 	members []*streamStatus
 }
 
+func (s *streamSet) checkLimit() error {
+	if s.count.Load() >= int64(s.limit) {
+		return protocol.Errorf(protocol.CodeOverloaded, "this ingest node has its limit of %d streams; try another", s.limit)
+	}
+	return nil
+}
+
 func (s *streamSet) addStream(stream *streamStatus) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.members) >= s.limit {
-		return protocol.Errorf(protocol.CodeOverloaded, "this ingest node has its limit of %d streams; try another", s.limit)
+	if err := s.checkLimit(); err != nil {
+		return err
 	}
 	s.members = append(s.members, stream)
 	s.count.Add(1)

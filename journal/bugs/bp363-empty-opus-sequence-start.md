@@ -1,4 +1,4 @@
-# LD320: Opus with an empty sequence start was left out
+# BP363: Opus with an empty sequence start was left out
 
 **Found by** an independent model tester. The match was silent.
 
