@@ -67,6 +67,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [Serving an overloaded core in admission order](decisions/admission-order.md)
 - [Telling a policer from viewers' own links](decisions/policer-detection.md)
 - [Admission and handshake pacing](decisions/admission.md)
+- [Reserving what a viewer can come to need](decisions/peak-reservations.md)
 - [One admission queue](decisions/admission-queue.md)
 - [Node utilization](decisions/node-utilization.md)
 - [A relay whose network or host is saturated](decisions/saturated-relays.md)
@@ -132,6 +133,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [Match records are compressed in etcd](decisions/record-compression.md)
 - [Origins and relays under ledgers](decisions/ledger-readers.md)
 - [Recordings in an object store](decisions/object-store.md)
+- [When the bucket is asked, and when its answer counts](decisions/bucket-answers.md)
 - [The archive node's side of ledgers](decisions/ledger-storage.md)
 - [Ledgers, and one decision on each recording](decisions/ledgers.md)
 - [Checking recorded histories after ledgers and audio](decisions/ledger-record-check.md)
@@ -166,6 +168,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [Sound from files and pipes](decisions/input-audio.md)
 - [B-frames from files and pipes](decisions/input-b-frames.md)
 - [RTMP ingest](decisions/rtmp-ingest.md)
+- [Plain RTMP with credentials](decisions/plain-rtmp-default.md)
 
 ## Browsers
 
@@ -245,6 +248,22 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [LD80: A refused second call of the token source cancelled a renewal](bugs/ld80-refused-call-cancels-renewal.md)
 - [LD81: Resent frames exceeded the rate limit, and the publisher lost its buffer](bugs/ld81-resends-exceed-rate-limit.md)
 - [LD82: With very short GOPs, a publisher discarded its whole full buffer instead of saving it](bugs/ld82-discard-never-backfills.md)
+- [LD100: a restore hid a moved recording, and retention then erased it](bugs/ld100-restore-hides-moved-match.md)
+- [LD101: a graceful restart of the store deleted a match in its move](bugs/ld101-store-shutdown-deletes-moving-match.md)
+- [LD102: a node that had missed a move hid the recording](bugs/ld102-stale-node-hides-moved-match.md)
+- [LD103: `--retention-mib` deleted recordings that waited for the bucket](bugs/ld103-size-retention-deletes-backlog.md)
+- [LD104: Damage to compacted frames was never repaired after a crash](bugs/ld104-damaged-compacted-frames.md)
+- [LD105: A still picture with B-frames and sound lost the rest of its GOP](bugs/ld105-pause-among-b-frames.md)
+- [LD106: A restarted encoder raced its own closed connection](bugs/ld106-reconnection-in-an-outage.md)
+- [LD107: A stopped ingest node discarded its queue](bugs/ld107-stopped-ingest-node.md)
+- [LD108: An empty NAL unit cost the rest of its GOP](bugs/ld108-empty-nal-unit.md)
+- [LD109: Video timestamps far ahead of the audio's dropped all audio](bugs/ld109-video-clock-ahead.md)
+- [LD110: A long task in the game dropped sound from the recording](bugs/ld110-long-task-drops-recorded-sound.md)
+- [LD111: `finish()` succeeded although an event was never sent](bugs/ld111-event-without-picture.md)
+- [LD300: the disks of a lost etcd aged its successor's matches](bugs/ld300-returned-etcd-ages-successors-matches.md)
+- [LD301: a rollback of etcd during an outage deleted a played match](bugs/ld301-rollback-cancels-played-schedule.md)
+- [LD302: an adoption expired the recordings of an upgraded cluster at once](bugs/ld302-adoption-expires-old-format.md)
+- [LD320: Opus with an empty sequence start was left out](bugs/ld320-empty-opus-sequence-start.md)
 
 ## Bugs: security
 
@@ -257,6 +276,11 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [SEC7: Unlisted claims changed a token's meaning](bugs/sec7-token-claims.md)
 - [SEC8: The nginx example logged signed URLs, and waited 60 s for a paused relay](bugs/sec8-nginx-example-logs-urls.md)
 - [SEC10: The nginx example logged signed URLs when its cache disk failed](bugs/sec10-nginx-logs-urls-at-crit.md)
+- [SEC20: A spectator's ticket changed at the moment of `tuvalo end`](bugs/sec20-ticket-reveals-delayed-end.md)
+- [SEC21: A delayed schedule was confirmed with one copy or none](bugs/sec21-delayed-schedule-without-quorum.md)
+- [SEC22: One audio message retained 56 MB of warnings](bugs/sec22-unbounded-warnings.md)
+- [SEC23: A running viewer ignored a new token](bugs/sec23-running-viewer-ignores-new-token.md)
+- [SEC360: A coordinator that had missed a revocation gave the viewer access again](bugs/sec360-revocation-missed-by-a-coordinator.md)
 
 ## Bugs: wrong answers
 
@@ -409,6 +433,47 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [WA205: A rebuilt broadcast lost the title of its schedule](bugs/wa205-rebuilt-broadcast-lacks-title.md)
 - [WA206: Retention in the bucket counted from the uptime of a lost etcd](bugs/wa206-uptime-of-a-lost-etcd.md)
 - [WA207: After a rollback of etcd, a deleted match was described as ended](bugs/wa207-deleted-match-after-a-rollback.md)
+- [WA250: an empty list proved that a match did not exist](bugs/wa250-empty-list-denies-match.md)
+- [WA251: a paused coordinator started a moved match again](bugs/wa251-late-start-reopens-moved-match.md)
+- [WA252: coordinators without `--object-store` denied moved matches](bugs/wa252-flag-rollout-hides-matches.md)
+- [WA253: Read errors of two seconds reported an intact match as lost](bugs/wa253-transient-read-error.md)
+- [WA254: A range succeeded without saved pictures if the audio led](bugs/wa254-range-without-lagging-track.md)
+- [WA255: A range omitted audio that was published before its keyframe](bugs/wa255-range-omits-leading-audio.md)
+- [WA256: A backup by the previous program marked intact live matches as lost](bugs/wa256-backup-by-old-program.md)
+- [WA257: A download from a signed URL of `3c65ee8` was corrupt after the upgrade](bugs/wa257-signed-url-across-upgrade.md)
+- [WA258: A restore of video sent an unmarked interruption for an ended match](bugs/wa258-unmarked-interruption-after-video-restore.md)
+- [WA259: After each archive node had restarted, a spectator's replay succeeded with no frame](bugs/wa259-empty-delayed-replay.md)
+- [WA260: Spectators were shown frames that were 7 s too old](bugs/wa260-old-delayed-frames.md)
+- [WA261: `tuvalo end` made an interrupted match live again for spectators](bugs/wa261-ended-interruption-turns-live.md)
+- [WA262: Pictures dropped in congestion left the sound late](bugs/wa262-dropped-pictures.md)
+- [WA263: Viewers stayed 8 s behind after an uplink had recovered](bugs/wa263-recovered-uplink.md)
+- [WA264: HLS presented pictures 12 s late after a pause with B-frames](bugs/wa264-hls-pause-with-b-frames.md)
+- [WA265: Concatenated MPEG-TS ended 4 s out of sync](bugs/wa265-concatenated-transport-streams.md)
+- [WA266: WebM lost the aspect ratio](bugs/wa266-webm-aspect-ratio.md)
+- [WA267: Each slice in its own message became a frame](bugs/wa267-slices-in-separate-messages.md)
+- [WA268: ADTS headers reached the exports](bugs/wa268-adts-headers.md)
+- [WA269: After one late heartbeat, crashed nodes stayed live for a minute](bugs/wa269-dead-nodes-stay-live.md)
+- [WA270: A cut relay served an old playlist with status 200](bugs/wa270-cut-relay-serves-old-playlist.md)
+- [WA271: A resumed coordinator issued unmarked tickets for ended matches](bugs/wa271-resumed-coordinator-issues-old-tickets.md)
+- [WA272: A relay that failed to restart counted as healthy, so an upgrade stopped them all](bugs/wa272-failed-restart-counts-as-healthy.md)
+- [WA273: A relay that was not upgraded is missing from the status](bugs/wa273-forgotten-relay-is-missing.md)
+- [WA274: The pages misstated a spectator delay](bugs/wa274-pages-misstate-delay.md)
+- [WA275: Searches ignored the time range, and opened the wrong round](bugs/wa275-searches.md)
+- [WA276: The cluster page reported an outage that was over](bugs/wa276-cluster-page-past-outage.md)
+- [WA277: A live player ended with an old score](bugs/wa277-player-ends-with-old-score.md)
+- [WA278: After a publisher's restart, an old event held back the new ones](bugs/wa278-old-event-holds-back-new-ones.md)
+- [WA279: A replay lost the score after 1,024 events without a picture](bugs/wa279-full-timeline-drops-score.md)
+- [WA280: With B-frames, a seek skipped a GOP's last picture](bugs/wa280-seek-skips-last-picture.md)
+- [WA300: an upload stored an incomplete list of formats for good](bugs/wa300-upload-stores-partial-variant.md)
+- [WA301: an adoption could give an ID of this cluster to another cluster's match](bugs/wa301-adoption-takes-own-id.md)
+- [WA302: `tuvalo backup` reported lost data during an outage of the bucket](bugs/wa302-backup-reports-loss-in-outage.md)
+- [WA313: An MP4 file lacked its last GOP while a new encoder had no frame yet](bugs/wa313-last-gop-before-an-empty-epoch.md)
+- [WA330: A viewer that returns long after the end lacks the final events](bugs/wa330-disconnected-viewer-lacks-final-events.md)
+- [WA360: Behind the nginx example, a resumed WebM download was damaged](bugs/wa360-cdn-cuts-an-ignored-range.md)
+- [WA361: A WebM download that continued on a new ticket's URL was damaged](bugs/wa361-webm-continued-on-a-new-url.md)
+- [WA362: An epoch started before the last picture of the previous one](bugs/wa362-epoch-before-last-picture.md)
+- [WA363: `index.m3u8` omitted a later encoder's sound for up to 10 s](bugs/wa363-playlist-omits-later-sound.md)
+- [WA364: a restore of video made the cluster's directory in the bucket foreign](bugs/wa364-video-restore-disowns-bucket.md)
 
 ## Bugs: crashes, hangs and outages
 
@@ -498,6 +563,24 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [HG128: `tuvalo decommission` failed at its last step on a large archive](bugs/hg128-decommission-of-large-archive.md)
 - [HG129 (open): One hung call of the token source blocks a renewal for 85 s](bugs/hg129-hung-call-blocks-renewal.md)
 - [HG130: A recording in the bucket stayed unavailable for good](bugs/hg130-unconfirmed-record-of-a-moved-match.md)
+- [HG150: a new secret for the same access key was ignored](bugs/hg150-rotated-secret-ignored.md)
+- [HG151: a dropped connection blocked the bucket for minutes](bugs/hg151-dead-connection-blocks-bucket.md)
+- [HG152: one node that could not reach the store stopped all moves](bugs/hg152-one-cut-node-stalls-moves.md)
+- [HG153: `keep` livelocked with the mover](bugs/hg153-keep-livelocks-with-mover.md)
+- [HG154: a list always timed out with three directories](bugs/hg154-list-times-out.md)
+- [HG155: Disks that filled unevenly blocked the playlist, the MP4 file and decommissioning](bugs/hg155-full-disks-block-decision.md)
+- [HG157: After the upgrade, one late archive node makes finished matches unavailable](bugs/hg157-legacy-match-needs-its-third-node.md)
+- [HG158: Without archive nodes, the encoder of a delayed match stays on an origin that no relay reaches](bugs/hg158-unrecorded-delay-on-cut-origin.md)
+- [HG159: A client that obeyed the announced bandwidth stalled](bugs/hg159-peer-bandwidth.md)
+- [HG160: `FCPublish` got no answer](bugs/hg160-fcpublish.md)
+- [HG161: Viewers stay frozen on a cut site after another encoder takes over](bugs/hg161-cut-site-keeps-viewers.md)
+- [HG162: Placement sent all matches to the few steady hosts](bugs/hg162-placement-overloads-steady-hosts.md)
+- [HG164: One stall during a still picture stopped live sound and events](bugs/hg164-still-picture-stops-sound.md)
+- [HG165: After its audio clock stopped, the player was silent for as long again](bugs/hg165-audio-clock-stall.md)
+- [HG300: each pass of the mover read all interrupted matches](bugs/hg300-move-queue-reads-interrupted-matches.md)
+- [HG311: A panic in a media parser would have ended archive nodes and relays](bugs/hg311-panic-outside-a-handler.md)
+- [HG360: An RTMP stream stalled after coordinators and origins had moved](bugs/hg360-ingest-keeps-old-coordinators.md)
+- [HG361: The chart's rolling update stopped when archive disks or etcd were full](bugs/hg361-rolling-update-stops-without-space.md)
 
 ## Bugs: other broken promises
 
@@ -565,6 +648,48 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [BP84: With `simulate-kbps`, a closed connection blocked the link for half a minute](bugs/bp84-simulated-link-keeps-closed-backlog.md)
 - [BP85 (open): The rings briefly exceed `--ring-memory-mib`](bugs/bp85-rings-exceed-their-budget.md)
 - [BP86 (open): A delayed frame from the archive looks younger than it is](bugs/bp86-delayed-frames-from-the-archive.md)
+- [BP100: a late upload kept a deleted match's video in the bucket](bugs/bp100-late-upload-outlives-deletion.md)
+- [BP102: a front end that changed `Accept-Encoding` broke every signature](bugs/bp102-signed-accept-encoding.md)
+- [BP103: a store that needs the bucket in the host name could not be used](bugs/bp103-virtual-hosted-store.md)
+- [BP104: a credentials file with a byte order mark stopped the node](bugs/bp104-credentials-with-bom.md)
+- [BP105: an endpoint that ended with the bucket got a misleading error](bugs/bp105-endpoint-with-bucket.md)
+- [BP106: Every match that `tuvalo end` finished stayed pending](bugs/bp106-ended-by-request-stays-pending.md)
+- [BP107: The rolling upgrade skipped almost a whole delay of video](bugs/bp107-rolling-upgrade-skips-delayed-video.md)
+- [BP108: Draining both origins after the encoder's end dropped the result](bugs/bp108-drained-origins-drop-delayed-ending.md)
+- [BP109: A deletion did not drop the frames that wait](bugs/bp109-deletion-keeps-delayed-frames.md)
+- [BP110: A restart of the coordinators postponed a requested End](bugs/bp110-requested-end-postponed.md)
+- [BP111: B-frames at 2 frames per second were refused as too fast](bugs/bp111-low-frame-rate.md)
+- [BP112: ffmpeg's `-re` lost the pause of a silent file](bugs/bp112-sender-waits-after-frame.md)
+- [BP113: ffmpeg's `-f tee` and `-f fifo` published nothing](bugs/bp113-start-codes-in-flv.md)
+- [BP114: ADTS without a sequence header gave a silent match](bugs/bp114-adts-without-sequence-header.md)
+- [BP115: Stray bytes in the AVC record prevented publishing](bugs/bp115-stray-bytes-in-avc-record.md)
+- [BP116: A truncated stream key was blamed on the signing key](bugs/bp116-truncated-stream-key.md)
+- [BP117: A Date in `connect` timed out silently](bugs/bp117-amf-date.md)
+- [BP118: A cut site failed a third of the replays](bugs/bp118-cut-site-fails-replays.md)
+- [BP119: Relays never sent `Tuvalo-Stale`](bugs/bp119-relay-omits-stale-header.md)
+- [BP120: Commands failed while one of three coordinators hung](bugs/bp120-hung-coordinator-fails-commands.md)
+- [BP121: `match.saved` repeated the version of `match.ended`](bugs/bp121-saved-repeats-version.md)
+- [BP122: A repeated `end` does not use up its revision](bugs/bp122-repeated-end-keeps-revision.md)
+- [BP123: slow viewers made idle relays disconnect fast ones](bugs/bp123-slow-viewers-shed-fast-viewers.md)
+- [BP124: a relay stayed full for minutes after slow viewers had left](bugs/bp124-relay-stays-full.md)
+- [BP125: a still picture from a file or RTMP overfilled a relay](bugs/bp125-still-input-overfills-relay.md)
+- [BP126: viewers whose links recovered displaced fast ones](bugs/bp126-recovering-viewers-overfill-relay.md)
+- [BP127: a short queue on the relay's own host was never detected](bugs/bp127-short-local-queue.md)
+- [BP128: admission ignored that keyframes leave at once](bugs/bp128-keyframe-bursts.md)
+- [BP129 (partly fixed): standbys were kept at the wrong bitrate](bugs/bp129-standbys-at-wrong-bitrate.md)
+- [BP130: the descriptors of upstream connections were not counted](bugs/bp130-upstream-descriptors.md)
+- [BP131: a full `--ring-memory-mib` refused nobody](bugs/bp131-full-ring-memory.md)
+- [BP132 (open): a failure during a crowd's join costs admitted viewers frames](bugs/bp132-failover-during-crowd.md)
+- [BP136: A valid token did not restart a revoked player](bugs/bp136-revoked-player-ignores-token.md)
+- [BP137: A delayed match without a picture took over the home page](bugs/bp137-delayed-match-blacks-out-home-page.md)
+- [BP138: The pages forgot the volume, and had smaller faults](bugs/bp138-volume-and-small-faults.md)
+- [BP139: At 5 fps, the live player discarded B-frames](bugs/bp139-low-frame-rate-loses-b-frames.md)
+- [BP140: A hidden player stayed silent at the next match](bugs/bp140-hidden-player-stays-silent.md)
+- [BP310: The records of a match were never freed](bugs/bp310-records-never-freed.md)
+- [BP312: A final gap blocked the MP4 file of an interrupted match](bugs/bp312-final-gap-taken-for-open.md)
+- [BP360: A stall of 2.2 s silenced every viewer of an RTMP match for 8 s](bugs/bp360-late-picture-stops-live-sound.md)
+- [BP361: nginx 1.22 ignored `Vary: Sec-Fetch-Dest` of a live playlist](bugs/bp361-two-vary-lines.md)
+- [BP362: with a full etcd, uploads were repeated and moved matches could not be deleted](bugs/bp362-full-etcd-with-a-bucket.md)
 
 ## Bugs: tests
 
@@ -591,3 +716,5 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [T35: a check of the tests that changed after `05e1b9a`](bugs/t35-changed-tests.md)
 - [T42: Scenarios under the race detector lost frames at their joins](bugs/t42-relays-without-cpu-at-joins.md)
 - [T43: The outage of `network_uplinks` could precede its viewers' first frame](bugs/t43-uplink-outage-precedes-first-frame.md)
+- [T50: A test waited for two named nodes after a save that proves any two](bugs/t50-saved-names-no-nodes.md)
+- [T51: A hidden node could still vote](bugs/t51-hidden-node-votes.md)

@@ -3,7 +3,9 @@ package archive
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -187,4 +189,32 @@ func TestOriginReleasesTheEndOfARequestWithoutCoordinators(t *testing.T) {
 	c.recordEnd(5)
 	testenv.RequireEqual(t, "End", output.waitForEnd(t), protocol.End{Last: protocol.FrameID{Epoch: 1, Sequence: 5}})
 	testenv.RequireEqual(t, "the End has waited for the delay", clock.Now()-requestedAt >= time.Second, true)
+}
+
+func TestResumptionShortensNoPlaylistOfASpectator(t *testing.T) {
+	c, w := startDelayedMatch(t, protocol.MaxDelay, 25)
+	w.Close()
+	w.setAge(25, protocol.MaxDelay, 0)
+	c.grantEpoch("m", time.Minute)
+	c.recordInterruption("m")
+	c.waitForDecision("m", nodeIDs...)
+	c.updateMatch("m", func(match *cluster.MatchRecord) { match.ReleasedEnd = match.EndedAt })
+	c.waitForReplay("m", "map[1:[{1 25}]] [] complete")
+	countSegments := func() (count int) {
+		c.startRelay(64<<20, unlimitedCapacity{})
+		testenv.WaitUntil(t, testTimeout, func() error {
+			response, err := c.fetchResource("media.m3u8")
+			if err == nil {
+				defer response.Body.Close()
+				count = strings.Count(string(testenv.Must(io.ReadAll(response.Body))(t)), "#EXTINF")
+			}
+			return err
+		})
+		return count
+	}
+	interruptedCount := countSegments()
+	c.grantEpoch("m", 2*time.Minute)
+	if resumedCount := countSegments(); interruptedCount == 0 || resumedCount < interruptedCount {
+		t.Errorf("the playlist has %d segments during the interruption, and %d after it", interruptedCount, resumedCount)
+	}
 }

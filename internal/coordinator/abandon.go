@@ -22,13 +22,20 @@ const sweepInterval = time.Second
 type abandonSweeper struct {
 	server *server
 	// idleTimes counts sweeps, not elapsed time, so a paused coordinator ends nothing.
-	idleTimes map[*store.LiveMatch]time.Duration
+	idleTimes map[matchEpoch]time.Duration
 	// lastFrames holds the highest archived frame of each live match for which no origin reports an encoder.
 	lastFrames map[cluster.MatchKey]protocol.FrameID
+	// unanswered holds those of lastFrames that can be saving frames on the archive nodes that have not answered.
+	unanswered map[cluster.MatchKey]bool
 	// unfinished holds those of lastFrames whose archive nodes prove that they have neither ended nor been interrupted.
 	unfinished map[cluster.MatchKey]bool
 	// restored holds those of lastFrames whose disks may be backups from before their end.
 	restored map[cluster.MatchKey]bool
+}
+
+type matchEpoch struct {
+	key   cluster.MatchKey
+	epoch uint32
 }
 
 // listOpenMatches returns the matches that end if they have no encoder.
@@ -53,10 +60,10 @@ func (a *abandonSweeper) listSavingMatches(
 	defer cancel()
 	previous, saving := a.lastFrames, map[cluster.MatchKey]bool{}
 	a.lastFrames, a.unfinished = map[cluster.MatchKey]protocol.FrameID{}, map[cluster.MatchKey]bool{}
-	a.restored = map[cluster.MatchKey]bool{}
+	a.restored, a.unanswered = map[cluster.MatchKey]bool{}, map[cluster.MatchKey]bool{}
 	for index, replicas := range a.server.archiveClient.QueryReplicas(ctx, unreported, map[string]bool{}) {
 		key := unreported[index].Key()
-		a.lastFrames[key] = previous[key]
+		a.lastFrames[key], a.unanswered[key] = previous[key], len(unreported[index].ListHolders())-len(replicas) >= nodeapi.Quorum
 		a.unfinished[key] = isKnownUnfinished(&unreported[index], replicas)
 		a.restored[key] = hasLostTail(&unreported[index], replicas)
 		for _, replica := range replicas {
@@ -101,17 +108,18 @@ func (a *abandonSweeper) run(ctx context.Context) {
 func (a *abandonSweeper) sweepMatches(ctx context.Context) {
 	s, table := a.server, a.server.nodes.Load()
 	previous := a.idleTimes
-	a.idleTimes = map[*store.LiveMatch]time.Duration{}
+	a.idleTimes = map[matchEpoch]time.Duration{}
 	hasQuorum, publishing := s.store.HasQuorum(), table.listPublishingMatches()
 	saving := a.listSavingMatches(ctx, table, publishing)
 	var expired []store.Match
 	for _, live := range a.listOpenMatches() {
 		isIdle := !publishing[live.Record.Key()] && !saving[live.Record.Key()]
 		if isIdle && !table.hasLateOrigin(&live.Record.Assignment) && !live.Record.Ending {
-			if s.store.CheckWritable() != nil {
+			epoch := matchEpoch{live.Record.Key(), live.Record.Epoch}
+			if s.store.CheckWritable() != nil || a.unanswered[epoch.key] && !table.hasReportingOrigin(&live.Record.Assignment) {
 				// This coordinator may be partitioned from the origins, or unable to record an End, so the idle time does not advance.
-				a.idleTimes[live] = previous[live]
-			} else if a.idleTimes[live] = previous[live] + sweepInterval; a.idleTimes[live] > s.config.AbandonTimeout {
+				a.idleTimes[epoch] = previous[epoch]
+			} else if a.idleTimes[epoch] = previous[epoch] + sweepInterval; a.idleTimes[epoch] > s.config.AbandonTimeout {
 				match := live.Record
 				if a.restored[match.Key()] {
 					match.BackupKey = cmp.Or(match.BackupKey, match.Key())
@@ -134,11 +142,12 @@ func (a *abandonSweeper) sweepMatches(ctx context.Context) {
 	}
 }
 
+// listPublishingMatches takes the word of a standby origin too, because the active one may reach no coordinator.
 func (t *nodeTable) listPublishingMatches() map[cluster.MatchKey]bool {
-	return t.selectPublishingMatches(func(load cluster.MatchLoad) bool { return !load.Silent || load.AwaitsLedger })
+	return t.selectPublishingMatches(func(load cluster.MatchLoad) bool { return !load.Silent || load.Publishing && load.AwaitsLedger })
 }
 
-// selectPublishingMatches returns the matches that have an encoder at an origin whose load satisfies isSelected.
+// selectPublishingMatches returns the matches of which an origin reports a load that satisfies isSelected.
 func (t *nodeTable) selectPublishingMatches(isSelected func(cluster.MatchLoad) bool) map[cluster.MatchKey]bool {
 	publishing := map[cluster.MatchKey]bool{}
 	for _, origin := range t.byRole[cluster.RoleOrigin] {
@@ -146,7 +155,7 @@ func (t *nodeTable) selectPublishingMatches(isSelected func(cluster.MatchLoad) b
 			continue
 		}
 		for _, load := range origin.Load.Matches {
-			if load.Publishing && isSelected(load) {
+			if isSelected(load) {
 				publishing[load.Key] = true
 			}
 		}
@@ -158,6 +167,10 @@ func (t *nodeTable) selectPublishingMatches(isSelected func(cluster.MatchLoad) b
 // time for their heartbeats, and would have even less if it asked the archive nodes about all their matches.
 func (t *nodeTable) hasLateOrigin(match *cluster.Assignment) bool {
 	return slices.ContainsFunc(match.Origins, t.reportsOnlyToPeers)
+}
+
+func (t *nodeTable) hasReportingOrigin(match *cluster.Assignment) bool {
+	return slices.ContainsFunc(match.Origins, func(id string) bool { return isReportCurrent(t.reports[id]) })
 }
 
 func (t *nodeTable) reportsOnlyToPeers(id string) bool {

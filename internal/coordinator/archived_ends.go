@@ -19,7 +19,7 @@ func (s *server) recordArchivedEnds(ctx context.Context) {
 	}
 	// An encoder is silent after its End, but may still be waiting for its last frames to be saved.
 	table := s.nodes.Load()
-	publishing := table.selectPublishingMatches(func(load cluster.MatchLoad) bool { return !load.Silent || load.Unsaved })
+	publishing := table.selectPublishingMatches(func(load cluster.MatchLoad) bool { return load.Publishing && (!load.Silent || load.Unsaved) })
 	var idle []cluster.Assignment
 	for _, live := range s.store.ListLiveMatches() {
 		// The origin of a new epoch has not had time to report its encoder.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -82,9 +81,8 @@ func (s *server) commitEndRequest(ctx context.Context, match store.Match, isAdmi
 	if !isAdmin {
 		evidence := s.waitForEncoderExit(ctx, match.MatchRecord)
 		err := grant.CheckEncoderAbsent(match.Assignment, evidence)
-		hasAnswer := slices.ContainsFunc(evidence.Origins, func(origin grant.OriginEvidence) bool { return origin.Status != nil })
-		if err == nil && !hasAnswer && len(match.Archives) > 0 {
-			err = s.checkArchiveIdle(ctx, match.MatchRecord)
+		if err == nil {
+			err = s.checkUnprobedEncoder(ctx, match.MatchRecord, evidence)
 		}
 		if err != nil {
 			return match, s.commitRefusal(ctx, match, err)

@@ -23,16 +23,22 @@ func (s *server) handleListOrigins(request *http.Request, id string) (any, error
 	}
 	ctx := request.Context()
 	record, err := s.findMatch(ctx, id, acceptRecord)
-	if live := s.store.GetLiveMatch(id); live != nil && query.Get("grant_id") == formatGrantID(live.Record.Assignment) {
+	var match store.Match
+	if live := s.store.GetLiveMatch(id); live != nil {
+		match = live.Record
+	} else if record.Abandoned { // only an origin's report makes it live again
+		match, err = s.store.GetMatch(ctx, id)
+	}
+	if match.Revision > 0 && query.Get("grant_id") == formatGrantID(match.Assignment) {
 		keyID := getVerifiedToken(request).KeyID
-		if origin := s.chooseReplacementOrigin(live.Record.Assignment, query[protocol.UnreachableParameter], keyID); origin != "" {
-			record.MatchRecord = s.addOrigin(ctx, live.Record, origin)
+		if origin := s.chooseReplacementOrigin(match.Assignment, query[protocol.UnreachableParameter], keyID); origin != "" {
+			record.MatchRecord = s.addOrigin(ctx, match, origin)
 		}
 	}
-	return protocol.OriginList{
+	return addStaleHeader(protocol.OriginList{
 		Origins: s.nodes.Load().listEndpoints(record.Origins, protocol.PublishPath),
 		GrantID: formatGrantID(record.Assignment),
-	}, err
+	}, record.IsStale), err
 }
 
 func formatGrantID(match cluster.Assignment) string {
@@ -69,7 +75,7 @@ func (s *server) chooseReplacementOrigin(match cluster.Assignment, unreachable [
 
 // addOrigin returns the record with origin, or match if it cannot be changed now.
 func (s *server) addOrigin(ctx context.Context, match store.Match, origin string) cluster.MatchRecord {
-	needsOrigins := match.State == protocol.MatchLive || match.IsEndWithheld()
+	needsOrigins := isPublishable(&match) || match.IsEndWithheld()
 	if !needsOrigins || match.Ending || len(match.Origins) >= cluster.MaxEpochOriginCount || !s.store.HasQuorum() {
 		return match.MatchRecord
 	}

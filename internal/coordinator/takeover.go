@@ -3,8 +3,10 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/coordinator/grant"
 	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/node/wait"
@@ -29,6 +31,12 @@ func (s *server) takeOverMatch(ctx context.Context, match store.Match, requestID
 	evidence := s.gatherEvidence(ctx, match.MatchRecord)
 	// A refusal takes precedence, because a current revision would not change it.
 	err := cmp.Or(grant.CheckEncoderAbsent(match.Assignment, evidence), staleError)
+	if err == nil && !match.Abandoned {
+		// Without the archive nodes' answers, closeEpoch decides.
+		if refusal := s.checkUnprobedEncoder(ctx, match.MatchRecord, evidence); isEncoderActive(refusal) {
+			err = refusal
+		}
+	}
 	switch isClosing := match.ClosingEpoch == match.Epoch; {
 	case isEncoderActive(err) && isClosing:
 		err = cmp.Or(s.waitForClosing(ctx, match), store.ErrConflict)
@@ -43,6 +51,14 @@ func (s *server) takeOverMatch(ctx context.Context, match store.Match, requestID
 	}
 	match.RequestID = requestID
 	return s.replaceEncoder(ctx, match, keyID, evidence)
+}
+
+// checkUnprobedEncoder asks the archive nodes if no origin has answered, because only the coordinators may be cut from those.
+func (s *server) checkUnprobedEncoder(ctx context.Context, match cluster.MatchRecord, evidence grant.Evidence) error {
+	if len(match.Archives) == 0 || slices.ContainsFunc(evidence.Origins, func(origin grant.OriginEvidence) bool { return origin.Status != nil }) {
+		return nil
+	}
+	return s.checkArchiveIdle(ctx, match)
 }
 
 // waitForClosing returns once the record has changed. If the request that is closing its epoch

@@ -20,6 +20,10 @@ func (p *plan) hideUnreleased() error {
 	// The encoder of an alias saves without making its match live.
 	precedesInterruption := p.match.Abandoned && p.match.Match == p.key.Name() && p.match.Decision.GetEpoch(last.Epoch).Frames.Contains(last.Sequence)
 	if !p.match.IsWithholding() && !p.union.HasEnd() && (precedesInterruption || released.Compare(last) >= 0) {
+		if last.Epoch > 0 && last.Epoch < p.lastEpoch {
+			// An epoch without frames is hidden again when an encoder returns, so it must not settle the last GOP before it.
+			p.floor, p.lastEpoch = slices.MinFunc([]protocol.FrameID{p.floor, last}, protocol.FrameID.Compare), last.Epoch
+		}
 		return nil // its interruption is released, and no encoder has returned
 	}
 	if released.Epoch == 0 && slices.ContainsFunc(p.sources, isReleaseUnknown) && !slices.ContainsFunc(p.sources, hasTimedFrames) {
