@@ -41,8 +41,8 @@ func TestQuorumLossSuspendsTheAbandonTimeout(t *testing.T) {
 		reports: map[string]membership.Report{origin.ID: report},
 	})
 
-	idle, published := s.store.GetLiveMatch("idle"), s.store.GetLiveMatch("published")
-	sweeper := abandonSweeper{server: s, idleTimes: map[*store.LiveMatch]time.Duration{idle: time.Minute, published: time.Minute}}
+	idle, published := matchEpoch{key: "idle"}, matchEpoch{key: "published"}
+	sweeper := abandonSweeper{server: s, idleTimes: map[matchEpoch]time.Duration{idle: time.Minute, published: time.Minute}}
 	sweeper.sweepMatches(t.Context())
 	requireEqual(t, "idle time without an encoder", sweeper.idleTimes[idle], time.Minute)
 	requireEqual(t, "idle time with an encoder", sweeper.idleTimes[published], 0)
@@ -67,8 +67,8 @@ func TestFullEtcdSuspendsTheAbandonTimeout(t *testing.T) {
 	})
 	s := &server{store: matchStore, config: Config{AbandonTimeout: time.Hour}}
 	s.nodes.Store(&nodeTable{})
-	idle := matchStore.GetLiveMatch("idle")
-	sweeper := abandonSweeper{server: s, idleTimes: map[*store.LiveMatch]time.Duration{idle: time.Minute}}
+	idle := matchEpoch{key: "idle"}
+	sweeper := abandonSweeper{server: s, idleTimes: map[matchEpoch]time.Duration{idle: time.Minute}}
 	sweeper.sweepMatches(t.Context())
 	requireEqual(t, "idle time", sweeper.idleTimes[idle], time.Minute)
 }

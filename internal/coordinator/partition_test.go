@@ -96,10 +96,10 @@ func TestEncoderThatSavesIsNotReplacedWhileItsOriginsAreCutOff(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Spec{Coordinators: 1, Origins: 1, Relays: 1, Archives: 3}, Config{AbandonTimeout: time.Hour})
 	f.serveGrowingReplicas()
-	f.startMatch(0, "final")
+	f.startMatch(0, "saving")
 	f.stopAndWaitUntilDead("origin-0")
 	f.waitForCondition("the archive nodes refuse the takeover", func() bool {
-		err := f.callAPI(0, http.MethodPost, "/v1/matches/final/publish", nil)
+		err := f.callAPI(0, http.MethodPost, "/v1/matches/saving/publish", nil)
 		if err == nil {
 			t.Fatal("a second encoder has got the match")
 		}
