@@ -1,4 +1,4 @@
-# From the repository root: docker build --file deploy/Dockerfile --tag tuvalo:1.0.0 .
+# From the repository root: docker build --file deploy/Dockerfile --tag tuvalo:1.1.0 .
 
 FROM --platform=$BUILDPLATFORM golang:1.26 AS build
 WORKDIR /source

@@ -263,7 +263,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [LD300: the disks of a lost etcd aged its successor's matches](bugs/ld300-returned-etcd-ages-successors-matches.md)
 - [LD301: a rollback of etcd during an outage deleted a played match](bugs/ld301-rollback-cancels-played-schedule.md)
 - [LD302: an adoption expired the recordings of an upgraded cluster at once](bugs/ld302-adoption-expires-old-format.md)
-- [LD320: Opus with an empty sequence start was left out](bugs/ld320-empty-opus-sequence-start.md)
+- [LD362: An origin that was cut from the coordinators kept a sending match interrupted and unsaved](bugs/ld362-cut-origin-keeps-match-interrupted.md)
 
 ## Bugs: security
 
@@ -474,6 +474,12 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [WA362: An epoch started before the last picture of the previous one](bugs/wa362-epoch-before-last-picture.md)
 - [WA363: `index.m3u8` omitted a later encoder's sound for up to 10 s](bugs/wa363-playlist-omits-later-sound.md)
 - [WA364: a restore of video made the cluster's directory in the bucket foreign](bugs/wa364-video-restore-disowns-bucket.md)
+- [WA369: An ingest node that could take no stream passed `/readyz`](bugs/wa369-unusable-ingest-is-ready.md)
+- [WA371: Each write of a match's record restarted its abandon timeout](bugs/wa371-write-restarts-abandon-timeout.md)
+- [WA372: A delayed match's playlist lost a segment when an encoder resumed it](bugs/wa372-resumption-shortens-playlist.md)
+- [WA373: With a slow clock on one coordinator, a match ends before it starts](bugs/wa373-slow-clock-misdates-the-end.md)
+- [WA374: Coordinators that were cut from the origins and the archive interrupted every match](bugs/wa374-cut-coordinators-interrupt-matches.md)
+- [WA375: A second encoder replaced one that was saving, if the coordinators could not reach its origins](bugs/wa375-takeover-replaces-saving-encoder.md)
 
 ## Bugs: crashes, hangs and outages
 
@@ -581,6 +587,8 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [HG311: A panic in a media parser would have ended archive nodes and relays](bugs/hg311-panic-outside-a-handler.md)
 - [HG360: An RTMP stream stalled after coordinators and origins had moved](bugs/hg360-ingest-keeps-old-coordinators.md)
 - [HG361: The chart's rolling update stopped when archive disks or etcd were full](bugs/hg361-rolling-update-stops-without-space.md)
+- [HG362: The encoder of an interrupted match got no replacement origin](bugs/hg362-interrupted-match-gets-no-origin.md)
+- [HG363: An encoder kept asking a coordinator without a quorum for origins](bugs/hg363-origin-list-without-a-quorum.md)
 
 ## Bugs: other broken promises
 
@@ -690,6 +698,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [BP360: A stall of 2.2 s silenced every viewer of an RTMP match for 8 s](bugs/bp360-late-picture-stops-live-sound.md)
 - [BP361: nginx 1.22 ignored `Vary: Sec-Fetch-Dest` of a live playlist](bugs/bp361-two-vary-lines.md)
 - [BP362: with a full etcd, uploads were repeated and moved matches could not be deleted](bugs/bp362-full-etcd-with-a-bucket.md)
+- [BP363: Opus with an empty sequence start was left out](bugs/bp363-empty-opus-sequence-start.md)
 
 ## Bugs: tests
 

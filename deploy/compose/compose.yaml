@@ -2,7 +2,7 @@
 name: tuvalo
 
 x-container: &container
-  image: ${IMAGE:-tuvalo:1.0.0}
+  image: ${IMAGE:-tuvalo:1.1.0}
   network_mode: host
   read_only: true
 
