@@ -19,7 +19,7 @@
 **The same mistake elsewhere.** Running the end-to-end tests with every node forced to stall showed two more. An encoder whose standby was unreachable got no third origin if all candidates stalled. And the status counted no capacity on a stalling relay, so it said that two idle relays would not survive a failure.
 Stalling relays still come last in tickets. Unlike an origin's link, a relay's CPU is measured, and it refuses what it cannot carry. Matches whose saving lags still all move at once, which is HG163.
 
-**Measured.** `many_stalling_hosts`, on five cores of a busy machine, once per seed. Before, seeds 11 and 12 failed with a p99 save latency of 14.5 s and 8.2 s. The first was invalid, and its fast viewers missed 93,156 frames. With the fix, RESULTS5
+**Measured.** `many_stalling_hosts`, on five cores of a busy machine, once per seed. Before, seeds 11 and 12 failed with a p99 save latency of 14.5 s and 8.2 s. The first was invalid, and its fast viewers missed 93,156 frames. With the fix, seeds 11 to 15 pass, with no missed frame and a p99 of 144 to 233 ms.
 
 **Cost.** With many stalling hosts, some matches are on one although a steady host has room.
 
