@@ -20,8 +20,9 @@ import (
 )
 
 const (
-	// restoreBatchSize lets a coordinator answer before the client asks the next one too.
-	restoreBatchSize  = 500
+	// restoreBatchSize lets a coordinator answer within the client's timeout of 15 s. It writes nothing until it has asked
+	// the object store about each missing record and its broadcast, 32 at a time and for up to 3 s each.
+	restoreBatchSize  = 64
 	restoreBatchBytes = 4 << 20
 )
 

@@ -11,3 +11,7 @@
 **Tests.** `TestRestoreOnANewClusterHidesNoMovedMatchAndReturnsNoDeletedOne`, `TestExpiryCheckReplacesARecordThatHidesAKeptRecording` and `TestKeptRecordingIsReplayableOrUnavailableInAnyOrderOfFaults`.
 
 **Cost.** One read of etcd and up to four requests to the bucket for each such record, 32 at a time. A restore of missing records and all retention wait during an outage.
+
+**The first fix broke restores with a distant store.** A second independent model tester restored 1,000 schedules with a round trip of 250 ms. Each command failed after 17 s and restored nothing,
+because a request had 500 records, whose lookups all precede the first write and outlasted the client's timeout of 15 s. A request now has 64 records. A lookup has its own timeout of 3 s,
+so they fit at any latency that a lookup tolerates. `TestRestoreFitsTheLookupsOfEachRequestIntoItsTimeout` failed with 500. In the tester's script, one command now restores all 1,000 in 40 s.
