@@ -2,23 +2,26 @@ package archive
 
 import (
 	"testing"
+	"time"
 
-	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/protocol"
 )
 
-func TestUnsavedFramesOnTheLastDiskWithSpaceBlockNoDecision(t *testing.T) {
-	c := startWithoutRepair(t, 25)
-	c.nodes["a"].disk.FreeBytes.Store(512 << 20) // within the reserve
-	c.nodes["b"].disk.FreeBytes.Store(512 << 20)
-	c.storeFrames(26, 45, "c")
-	c.arePeersCut.Store(false)
+// Node c is down throughout, so that each reader and each proposal needs the answers of a and b.
+func TestFullDisksDoNotChangeTheFramesOfAFinishedMatch(t *testing.T) {
+	const expected = "map[1:[{1 45}]] [] complete"
+	c := startCluster(t, Config{})
+	c.cutPower("c")
+	c.startEpoch("m", 0).appendFrames(1, 25).waitForState("[{1 25}]").Close()
+	c.nodes["a"].disk.FreeBytes.Store(defaultReserveMiB << 19)
+	c.storeFrames(26, 45, "b")
 	c.updateMatch("m", func(match *cluster.MatchRecord) { match.Epoch = 2 })
 	c.recordEnd(0)
-	decided := c.waitForDecision("m", nodeIDs...).Decision
-	if epoch := decided.GetEpoch(1); !decided.IsFinal() || record.CountFrames(epoch.Frames) != 25 || epoch.LastTimestamp != protocol.Microseconds(2_400_000) {
-		t.Errorf("the decision is %+v; expected a final one with 25 frames through 2.4 s", decided)
+	c.requireReplay("m", expected)
+	time.Sleep(10 * time.Second) // the disk stays full for longer than a proposal waits for its copies; no assertion depends on that
+	c.nodes["a"].disk.FreeBytes.Store(1 << 40)
+	if decided := c.waitForDecision("m", "a", "b").Decision; !decided.IsFinal() {
+		t.Errorf("the decision is %+v; expected a final one", decided)
 	}
-	c.requireReplay("m", "map[1:[{1 25}]] [] complete")
+	c.requireReplay("m", expected)
 }

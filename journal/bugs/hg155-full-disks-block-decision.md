@@ -4,13 +4,13 @@
 
 **Cause.** The last node held frames that were never saved. A proposal had every frame of any answer and waited for its second copy, which no full disk accepts.
 
-**Fix.** If that wait times out, the coordinator proposes again without the frames that the fenced voters prove unsaved: two of three, or one of two, have never held them.
-The first proposal still keeps such frames, because an encoder may not be able to send them again. The model has the rule as `OmitsUnsaved`.
+**The first fix failed, and was undone.** After that wait timed out, the coordinator proposed again without the frames that the fenced voters proved unsaved. The tester's script passed, and so did
+the model, which checks saved and listed frames but not whether two replays are equal. A second independent model tester then saw a finished match replay 197 frames, and 112 ten seconds later:
+a frame stream waits only 2 s for the decision, and then serves every frame that an answer holds. `TestFullDisksDoNotChangeTheFramesOfAFinishedMatch` failed with that fix.
 
-**Tests.** `TestUnsavedFramesOnTheLastDiskWithSpaceBlockNoDecision` failed without the fix. `TestProposalHasEverySavedFrame` is the seeded property.
-In the tester's script, both resources now answer 200.
+**Why it was not extended.** Readers would have to omit the same frames, but the proof needs the voters' processes, so it ends with a restart. Refusing every frame with one copy instead
+would make `replay` unavailable whenever one disk is full and another node is down. A wait that ends once space is freed is less harmful than either.
 
-**Cost.** Such a decision takes 10 s.
-
-**What remains.** If one node is full and a second is down, the saved frames have one reachable copy, and the decision waits for space or for that node. `replay` works meanwhile.
+**Open.** The decision waits for space on a second node. So does that of a match whose saved frames have one reachable copy, because one node is full and a second is down.
+`replay` works meanwhile. `TestKnownBugHG155DecisionWaitsForAFullDisk` has both cases.
 Letting repair use the reserve was rejected: the full node lacks everything since it filled, which soon exceeds the reserve that deletions need.

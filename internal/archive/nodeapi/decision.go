@@ -16,44 +16,30 @@ import (
 // is a closing ledger and the match has an End. match must be a result of MergeRecord, with NeedsDecision. The answers
 // of nodes that are not fenced are ignored. The caller sets each Digest, and commits the result only if HasQuorumCopies.
 func ProposeDecision(match *cluster.MatchRecord, replicas []Replica) (cluster.Decision, error) {
-	return newDecisionBuilder(match, selectFenced(match, replicas)).proposeDecision()
-}
-
-// ProposeMinimalDecision is ProposeDecision without the frames that the answers prove unsaved, and that may never get a second copy.
-func ProposeMinimalDecision(match *cluster.MatchRecord, replicas []Replica) (cluster.Decision, error) {
-	builder := newDecisionBuilder(match, selectFenced(match, replicas))
-	builder.omitsUnsaved = true
-	return builder.proposeDecision()
-}
-
-func selectFenced(match *cluster.MatchRecord, replicas []Replica) []Replica {
 	last := match.Ledgers.GetLast()
-	return slices.DeleteFunc(slices.Clone(replicas), func(replica Replica) bool { return !replica.knowsLedger(last.LedgerID) })
-}
-
-func (b *decisionBuilder) proposeDecision() (cluster.Decision, error) {
-	match, replicas, last := b.match, b.replicas, b.match.Ledgers.GetLast()
+	replicas = slices.DeleteFunc(slices.Clone(replicas), func(replica Replica) bool { return !replica.knowsLedger(last.LedgerID) })
+	builder := newDecisionBuilder(match, replicas)
 	fenced := match.Ledgers.Open[:max(len(match.Ledgers.Open), 1)-1]
 	if len(fenced) == 0 && !last.IsClosing() {
 		return match.Decision, errors.New("the match has no fenced ledger")
 	}
-	isFinal := last.IsClosing() && (match.IsFinished() || last.Epoch == match.Epoch && b.union.GetEpoch(match.Epoch).Ended)
+	isFinal := last.IsClosing() && (match.IsFinished() || last.Epoch == match.Epoch && builder.union.GetEpoch(match.Epoch).Ended)
 	for index, ledger := range fenced {
 		if isFinal && ledger.IsClosing() {
 			continue
 		}
 		// The decision activates the last ledger, so a reader of this one must be able to find a successor.
 		if !isFinal && countAnswers(match, ledger, replicas).informedCount < Quorum {
-			b.addError(fmt.Errorf("fewer than %d nodes of ledger %d are fenced", Quorum, ledger.Number))
+			builder.addError(fmt.Errorf("fewer than %d nodes of ledger %d are fenced", Quorum, ledger.Number))
 		}
-		b.addLedger(index)
+		builder.addLedger(index)
 	}
 	if isFinal {
-		b.next.Through, b.next.Floor = last.LedgerID, cluster.FinalFloor
-	} else if last.Floor.Compare(b.next.Floor) > 0 { // the last ledger may have saved frames below the floor of its set
-		b.next.Floor = last.Floor
+		builder.next.Through, builder.next.Floor = last.LedgerID, cluster.FinalFloor
+	} else if last.Floor.Compare(builder.next.Floor) > 0 { // the last ledger may have saved frames below the floor of its set
+		builder.next.Floor = last.Floor
 	}
-	return b.finish(isFinal)
+	return builder.finish(isFinal)
 }
 
 // ReadDecision returns the decision of match, extended by what replicas hold of its open ledgers. After an error, another
@@ -114,8 +100,6 @@ type decisionBuilder struct {
 	match    *cluster.MatchRecord
 	replicas []Replica
 	union    record.Summary
-	// omitsUnsaved requires that every replica is fenced.
-	omitsUnsaved bool
 	// end is the match's last frame if hasEnd.
 	end    protocol.FrameID
 	hasEnd bool
@@ -228,18 +212,9 @@ func (b *decisionBuilder) listAbsent(epoch, last uint32) record.RangeSet {
 func (b *decisionBuilder) addEpoch(ledger cluster.Ledger, epoch uint32, isLost bool) {
 	id, decided, held := ledger.LedgerID, b.next.GetEpoch(epoch), b.union.GetEpoch(epoch)
 	undecided := cluster.ListAboveFloor(epoch, b.match.Decision.Floor)
-	added, lastTimestamp := held.RemoveUnacknowledged(held.Frames).Intersect(undecided).Subtract(decided.Frames), held.LastTimestamp
-	if b.omitsUnsaved {
-		added = added.Subtract(listUnsavedFrames(ledger, b.replicas, epoch, added))
-		for index := range b.replicas { // the union's may be that of an omitted frame
-			if copied := b.replicas[index].Summary.GetEpoch(epoch); len(added.Subtract(copied.Frames)) == 0 {
-				lastTimestamp = min(lastTimestamp, copied.LastTimestamp)
-			}
-		}
-	}
-	if len(added) > 0 {
+	if added := held.RemoveUnacknowledged(held.Frames).Intersect(undecided).Subtract(decided.Frames); len(added) > 0 {
 		decided.Frames, decided.Digest = decided.Frames.Union(added), 0
-		decided.LastTimestamp = max(decided.LastTimestamp, lastTimestamp)
+		decided.LastTimestamp = max(decided.LastTimestamp, held.LastTimestamp)
 		decided.TimestampLimit = b.findTimestampLimit(&held)
 		if held.Descriptor != nil && id != cluster.LegacyLedgerID {
 			decided.Nonce = held.Descriptor.Nonce

@@ -29,7 +29,7 @@ func TestOneOfTwoVotersProvesAFencedLedger(t *testing.T) {
 }
 
 // Random pairs of voters save some frames in each ledger, and single nodes hold others. Whichever nodes then restart or are
-// down, a proposal fails or has every saved frame. If all voters answer, a minimal one needs no repair.
+// down, a proposal fails or has every saved frame. If all voters answer, it succeeds.
 func TestProposalHasEverySavedFrame(t *testing.T) {
 	ledgerMembers, successCount := []string{"a1 b1 c1", "a1 b1 c", "a b1 c1"}, 0
 	for seed := range uint64(2000) {
@@ -59,17 +59,14 @@ func TestProposalHasEverySavedFrame(t *testing.T) {
 				replicas = append(replicas, replica)
 			}
 		}
-		_, fullError := ProposeDecision(match, replicas)
-		decision, err := ProposeMinimalDecision(match, replicas)
+		decision, err := ProposeDecision(match, replicas)
 		epoch := decision.GetEpoch(1)
 		switch {
-		case (err == nil) != (fullError == nil) || err != nil && hasAllVoters:
-			t.Errorf("seed %d: the proposals have the errors %v and %v", seed, fullError, err)
+		case err != nil && hasAllVoters:
+			t.Errorf("seed %d: all voters answer, but the proposal has the error %v", seed, err)
 		case err != nil:
 		case len(saved.Subtract(epoch.Frames)) > 0 || epoch.HasLoss() || epoch.LastTimestamp < protocol.Microseconds(epoch.Frames.GetLast()):
 			t.Errorf("seed %d: the proposal is %+v; the saved frames are %v", seed, epoch, saved)
-		case hasAllVoters && !HasQuorumCopies(&match.Decision, &decision, replicas):
-			t.Errorf("seed %d: the proposal %v has a frame of only one node", seed, epoch.Frames)
 		default:
 			successCount++
 		}

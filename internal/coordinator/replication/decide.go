@@ -31,7 +31,13 @@ func (d *Driver) decideLedgers(ctx context.Context, match store.Match) error {
 		return err
 	}
 	replicas := d.Nodes.ExcludeConflicts(ctx, &match.MatchRecord, result.replicas)
-	decision, err := d.prepareDecision(ctx, &match, replicas)
+	decision, err := proposeDecision(&match.MatchRecord, replicas)
+	if err == nil {
+		err = d.Nodes.SetDigests(ctx, match.Key(), &decision, replicas)
+	}
+	if err == nil {
+		err = d.waitForCopies(ctx, &match, &decision, replicas)
+	}
 	if err != nil {
 		return result.explainError(err)
 	}
@@ -44,30 +50,6 @@ func (d *Driver) decideLedgers(ctx context.Context, match store.Match) error {
 		closeUnfillableGaps(&match.MatchRecord)
 	}
 	return d.putMatch(ctx, match)
-}
-
-// prepareDecision returns a proposal with its digests, whose frames have two copies. It keeps the unsaved frames unless
-// repair cannot copy them, as when they are on the last disk that had space.
-func (d *Driver) prepareDecision(ctx context.Context, match *store.Match, replicas []nodeapi.Replica) (cluster.Decision, error) {
-	completeProposal := func(decision *cluster.Decision) error {
-		if err := d.Nodes.SetDigests(ctx, match.Key(), decision, replicas); err != nil {
-			return err
-		}
-		return d.waitForCopies(ctx, match, decision, replicas)
-	}
-	decision, err := proposeDecision(&match.MatchRecord, replicas)
-	if err == nil {
-		err = completeProposal(&decision)
-	}
-	if !errors.Is(err, errTooFewCopies) || ctx.Err() != nil {
-		return decision, err
-	}
-	minimal, minimalError := nodeapi.ProposeMinimalDecision(&match.MatchRecord, replicas)
-	if minimalError != nil || !nodeapi.HasQuorumCopies(&match.Decision, &minimal, replicas) {
-		return decision, err
-	}
-	err = completeProposal(&minimal)
-	return minimal, err
 }
 
 // closeUnfillableGaps raises the floor of an interrupted match over the gaps that precede its encoder's resend buffer.

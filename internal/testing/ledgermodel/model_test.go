@@ -27,14 +27,12 @@ func TestLedgerProtocol(t *testing.T) {
 		"a listing at the closing": {config: Config{Faults: "wr", ListsAtClosing: true}},
 		"a start without a record": {config: Config{Faults: "wr", ChecksReads: true, StartsWithoutRecord: true}},
 
-		"two voters":                     {config: Config{Faults: "wr", ChecksReads: true, HasNonVoter: true, OmitsUnsaved: true, StartsWithoutRecord: true}},
-		"a clean stop":                   {config: Config{Faults: "r", ChecksReads: true, HasCleanStops: true}},
-		"an omitted frame":               {config: Config{Faults: "wr", ChecksReads: true, OmitsUnsaved: true}},
-		"an omitted frame and a listing": {config: Config{Faults: "wr", ListsAtClosing: true, OmitsUnsaved: true}},
+		"two voters":   {config: Config{Faults: "wr", ChecksReads: true, HasNonVoter: true, StartsWithoutRecord: true}},
+		"a clean stop": {config: Config{Faults: "r", ChecksReads: true, HasCleanStops: true}},
 
-		"two voters and three ledgers":      {config: Config{Faults: "wr", LedgerLimit: 3, ChecksReads: true, HasNonVoter: true, OmitsUnsaved: true}, isLarge: true},
-		"two voters and a rollback of etcd": {config: Config{Faults: "e", LedgerLimit: 3, ChecksReads: true, HasNonVoter: true, OmitsUnsaved: true}, isLarge: true},
-		"two voters and a replacement":      {config: Config{Faults: "wr", NodeCount: 4, ChecksReads: true, HasNonVoter: true, OmitsUnsaved: true}, isLarge: true},
+		"two voters and three ledgers":      {config: Config{Faults: "wr", LedgerLimit: 3, ChecksReads: true, HasNonVoter: true}, isLarge: true},
+		"two voters and a rollback of etcd": {config: Config{Faults: "e", LedgerLimit: 3, ChecksReads: true, HasNonVoter: true}, isLarge: true},
+		"two voters and a replacement":      {config: Config{Faults: "wr", NodeCount: 4, ChecksReads: true, HasNonVoter: true}, isLarge: true},
 		"a clean stop and three ledgers":    {config: Config{Faults: "r", LedgerLimit: 3, ChecksReads: true, HasCleanStops: true, OmitsRestarts: true}, isLarge: true},
 		"a clean stop and a replacement":    {config: Config{Faults: "wr", NodeCount: 4, ChecksReads: true, HasCleanStops: true, HasNonVoter: true}, isLarge: true},
 		"a clone":                           {config: Config{Faults: "c"}, isLarge: true},
@@ -63,7 +61,7 @@ func TestLedgerProtocol(t *testing.T) {
 		"no-checksum":           {config: Config{Mutation: "no-checksum", NodeCount: 4, VersionCount: 2}, isLarge: true, expected: ViolationDecision},
 		"floor-of-set":          {config: configureFork("floor-of-set"), isLarge: true, expected: ViolationDecision},
 		"ignore-unknown-ledger": {config: configureFork("ignore-unknown-ledger"), isLarge: true, expected: ViolationDecision},
-		"one-of-three-voters":   {config: Config{Mutation: "one-of-three-voters", OmitsUnsaved: true}, expected: ViolationDecision},
+		"one-of-three-voters":   {config: Config{Mutation: "one-of-three-voters", Faults: "r"}, expected: ViolationDecision},
 		"one-voter-of-last-ledger": {
 			config:   Config{Mutation: "one-voter-of-last-ledger", Faults: "r", ChecksReads: true, HasNonVoter: true, StartsWithoutRecord: true},
 			expected: ViolationReplay,

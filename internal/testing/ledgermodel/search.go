@@ -39,8 +39,6 @@ type Config struct {
 	HasCleanStops bool
 	// HasNonVoter gives the first ledger only two voters.
 	HasNonVoter bool
-	// OmitsUnsaved lets a decision omit a frame that the answers prove unsaved. It needs a VersionCount of 1.
-	OmitsUnsaved bool
 	// Mutation names a rule to remove.
 	Mutation string
 }

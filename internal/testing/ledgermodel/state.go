@@ -40,7 +40,7 @@ type process struct {
 type answers struct {
 	nodes                 nodeMask
 	voters, originalDisks [maxLedgerCount]nodeMask
-	holders               [2]nodeMask // by version; only with two versions or OmitsUnsaved
+	holders               [2]nodeMask // by version; only with two versions
 	versions              uint8
 }
 

@@ -21,15 +21,9 @@ func (c *Config) visitSuccessors(s *state, visit visitor) {
 		next := *s
 		next.answers = answers{}
 		emit(next, "restart-coordinator", 0)
-		proposals := []uint8{s.answers.versions}
-		if c.OmitsUnsaved && c.provesUnsaved(s) {
-			proposals = append(proposals, decidedAbsent)
-		}
-		for _, versions := range proposals {
-			if record, isAllowed := c.planDecision(s, versions); isAllowed {
-				next.record = record
-				emit(next, "decide", int(record.decision))
-			}
+		if record, isAllowed := c.planDecision(s); isAllowed {
+			next.record = record
+			emit(next, "decide", int(record.decision))
 		}
 	}
 	c.visitNewLedgers(s, emit)
@@ -83,9 +77,6 @@ func (c *Config) visitAnswer(s *state, index int, emit visitor) {
 	}
 	collected := &next.answers
 	collected.nodes, collected.versions = collected.nodes|nodeBit, collected.versions|p.version
-	if c.OmitsUnsaved && p.version != 0 {
-		collected.holders[0] |= nodeBit
-	}
 	for ledger := range maxLedgerCount {
 		if !hasBit(s.listFenced(), ledger) {
 			continue
@@ -109,17 +100,6 @@ func (c *Config) hasTwoVoters(s *state, ledger int) bool {
 	return ledger == 0 && s.nonVoters != 0 || c.Mutation == "one-of-three-voters"
 }
 
-// provesUnsaved reports whether, in each fenced ledger, the voters that have answered without the frame leave no quorum.
-func (c *Config) provesUnsaved(s *state) bool {
-	for ledger := range maxLedgerCount {
-		lackingCount := countBits(s.answers.voters[ledger] &^ s.answers.holders[0])
-		if hasBit(s.listFenced(), ledger) && lackingCount < 2 && (lackingCount == 0 || !c.hasTwoVoters(s, ledger)) {
-			return false
-		}
-	}
-	return true
-}
-
 // hasProof reports whether the answers prove an absence in ledger, for a party that knows the ledgers in known.
 func (c *Config) hasProof(s *state, known ledgerMask, ledger int, answered, voters, originalDisks nodeMask) bool {
 	members := s.members[ledger]
@@ -132,8 +112,8 @@ func (c *Config) hasProof(s *state, known ledgerMask, ledger int, answered, vote
 	return countBits(voters) >= 2 || members&^answered == 0 && countBits(originalDisks) >= 2
 }
 
-// planDecision returns the record after a decision on all fenced ledgers that proposes versions.
-func (c *Config) planDecision(s *state, versions uint8) (record matchRecord, isAllowed bool) {
+// planDecision returns the record after a decision on all fenced ledgers.
+func (c *Config) planDecision(s *state) (record matchRecord, isAllowed bool) {
 	record, collected, isProven := s.record, s.answers, true
 	for ledger := range maxLedgerCount {
 		members := s.members[ledger]
@@ -149,8 +129,9 @@ func (c *Config) planDecision(s *state, versions uint8) (record matchRecord, isA
 		return record, true
 	}
 	record.isFinal = hasBit(s.withFloor, last) || c.Mutation == "floor-of-set" && s.withFloor&record.known != 0
+	versions := collected.versions
 	for index, holders := range collected.holders {
-		if countBits(holders) >= 2 && c.VersionCount > 1 {
+		if countBits(holders) >= 2 {
 			versions = 1 << index
 		}
 	}
