@@ -87,7 +87,8 @@ type Schedule struct {
 	Title string `json:"title,omitempty"`
 	// StartsAt only informs viewers. The match starts when an encoder publishes it.
 	StartsAt time.Time `json:"starts_at,omitzero"`
-	// BitrateKbps is what relays reserve for each viewer while the encoder declares no bitrate. The default is 2,500.
+	// BitrateKbps is what relays reserve for each viewer while the encoder declares no bitrate. The default is 2,500,
+	// which they replace by their own estimate once the match has started.
 	BitrateKbps int `json:"bitrate_kbps,omitempty"`
 	// Delay is the spectator delay. With nil, that of the replaced schedule stays, so that no oversight removes it.
 	Delay *Milliseconds `json:"delay_ms,omitempty"`

@@ -9,7 +9,8 @@ a link recovered ([BP126](../bugs/bp126-recovering-viewers-overfill-relay.md)) o
 
 ## Decision
 
-A reservation has two rates. The peak rate decides admission to the uplink. The present rate predicts the CPU time, and decides whether a lasting queue sheds anybody.
+A reservation has three rates. The peak rate decides which new viewers the uplink takes. The rate of a moving picture predicts the CPU time.
+The present rate decides who may fail over, and whether a lasting queue sheds anybody, because an estimate must not cost an admitted viewer frames.
 
 | Alternative | Why it was not built |
 |---|---|

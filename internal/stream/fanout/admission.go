@@ -1,7 +1,6 @@
 package fanout
 
 import (
-	"cmp"
 	"time"
 
 	"tuvalo.example/spectator/internal/node/utilization"
@@ -65,7 +64,11 @@ func (s *session) reserveCapacity(request *protocol.Subscribe) error {
 	}
 	// A viewer that fails over, or its standby, can precede the first frame of its match on this node.
 	s.isRateAssumed = s.kind == Viewers && class == overload.ResumingViewer
-	return s.engine.Controller.Admit(&s.reservation, class, stream.getPeakRate())
+	byteRate := stream.getByteRate()
+	if class == overload.NewViewer {
+		byteRate = stream.getPeakRate()
+	}
+	return s.engine.Controller.Admit(&s.reservation, class, byteRate)
 }
 
 // confirmCapacity refuses a viewer before its first frame if the match, whose rate the node did not know, does not fit.
@@ -127,11 +130,13 @@ func isJoinBacklog(handshakeDelay time.Duration, utilization float64) bool {
 // updateReservation follows the stream's rate. A struggling viewer costs only the CPU time for linkKbps,
 // but keeps its share of the uplink, because its link can recover at any time.
 func (s *session) updateReservation(linkKbps int) {
-	byteRate, peakRate := s.stream.getReservedRate(), s.stream.getPeakRate()
-	byteRate = min(byteRate, cmp.Or(int64(linkKbps)*ring.BytesPerKilobit, byteRate))
-	if hasRateChanged(s.reservedRate, byteRate) || hasRateChanged(s.reservedPeakRate, peakRate) {
-		s.reservedRate, s.reservedPeakRate = byteRate, peakRate
-		s.engine.Controller.SetRates(&s.reservation, byteRate, peakRate)
+	rates, previous := s.stream.getRates(), s.reservedRates
+	if linkRate := int64(linkKbps) * ring.BytesPerKilobit; linkRate > 0 {
+		rates.Present, rates.Moving = min(rates.Present, linkRate), min(rates.Moving, linkRate)
+	}
+	if hasRateChanged(previous.Present, rates.Present) || hasRateChanged(previous.Moving, rates.Moving) || hasRateChanged(previous.Peak, rates.Peak) {
+		s.reservedRates = rates
+		s.engine.Controller.SetRates(&s.reservation, rates)
 	}
 }
 

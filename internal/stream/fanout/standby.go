@@ -66,7 +66,7 @@ func drawStandbyDelay(handshakeDelay, roundTrip time.Duration) time.Duration {
 
 // startStandby is the counterpart of subscribe for an authorized standby.
 func (s *session) startStandby(now time.Duration, request *standby) error {
-	byteRate := s.engine.findStream(request.subscribe.Match).getPeakRate()
+	byteRate := s.engine.findStream(request.subscribe.Match).getByteRate()
 	s.reservation.IsOptional = request.subscribe.SecondStandby
 	if err := s.engine.Controller.ReserveStandby(&s.reservation, request.subscribe.Relay, byteRate); err != nil {
 		return err
@@ -126,8 +126,8 @@ func (s *session) reportMatchState() {
 		stream != nil && stream.status.Load().state == protocol.StateStarved {
 		state = protocol.StateStarved
 	}
-	if byteRate := stream.getReservedRate(); byteRate > 0 {
-		s.engine.Controller.SetRates(&s.reservation, byteRate, stream.getPeakRate())
+	if rates := stream.getRates(); rates.Moving > 0 {
+		s.engine.Controller.SetRates(&s.reservation, rates)
 	}
 	if state != s.sentState {
 		s.writeHeartbeat(state)

@@ -115,13 +115,22 @@ func (s *Stream) getByteRate() int64 {
 	return cmp.Or(max(int64(snapshot.ByteRate+snapshot.AudioByteRate), s.configuredRate.Load()), s.expectedRate.Load())
 }
 
-// getReservedRate is getByteRate, but a stream without a configured bitrate reserves at least the scheduled or the default one.
+// getReservedRate is getByteRate, but a stream without a configured bitrate reserves at least the scheduled one, or else
+// what its picture needs while it moves. A schedule that names no bitrate has overload.DefaultByteRate.
 func (s *Stream) getReservedRate() int64 {
 	byteRate := s.getByteRate()
 	if byteRate == 0 || s.configuredRate.Load() > 0 {
 		return byteRate
 	}
-	return max(byteRate, cmp.Or(s.expectedRate.Load(), overload.DefaultByteRate))
+	if scheduledRate := s.expectedRate.Load(); scheduledRate > 0 && scheduledRate != overload.DefaultByteRate {
+		return max(byteRate, scheduledRate)
+	}
+	return max(byteRate, int64(s.ring.Snapshot().MovingByteRate))
+}
+
+// getRates returns the needs of a subscriber that gets every frame. s may be nil.
+func (s *Stream) getRates() overload.Rates {
+	return overload.Rates{Present: s.getByteRate(), Moving: s.getReservedRate(), Peak: s.getPeakRate()}
 }
 
 // getBurstRate returns the rate at which one subscriber's keyframe leaves within maxBurstTime.

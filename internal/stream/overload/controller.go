@@ -156,6 +156,9 @@ type Controller struct {
 	overloaded                     Resource
 	now, recoveredAt, nextShedTime time.Duration
 
+	// surplus holds the viewers that the latest shedding spared, until the uplink's queue or losses end.
+	surplus []*Reservation
+
 	overloadCount, revocationCount, moveRequestCount uint64
 	refusalCounts                                    [ResourceCount]uint64
 }
@@ -179,6 +182,9 @@ func (c *Controller) Update(now time.Duration, sample Sample) {
 	uplinkDelay := c.uplink.update(sample.Uplink, c.sumSubscribers())
 	if uplinkDelay >= lastingDelay {
 		c.relieveUplink()
+	}
+	if c.surplus = slices.DeleteFunc(c.surplus, c.shedIfHarmed); uplinkDelay < lastingDelay && len(c.uplink.lossPeriod) == 0 {
+		c.surplus = nil
 	}
 	c.reclaimCapacity()
 }
@@ -208,17 +214,17 @@ func (c *Controller) ShedOverdue(r *Reservation) {
 // relieveUplink follows a lasting queue. Beyond the headroom, it revokes the newest viewers until the rest fit.
 // Within it, it revokes only those of a crowd that arrived before the capacity was known, because a later error
 // of the estimate would shed them when that costs them frames. A viewer of that surplus whose own connection does not show
-// the limit stays, and no earlier viewer is revoked instead.
+// the limit stays until it does, and no earlier viewer is revoked instead.
 func (c *Controller) relieveUplink() {
 	load := c.sumSubscribers()
-	getUtilization := func() float64 { return utilization.GetRatio(float64(load.byteRate)*headroom, c.getUplinkRate()) }
+	getUtilization := func() float64 { return utilization.GetRatio(float64(load.presentRate)*headroom, c.getUplinkRate()) }
 	mayShed := c.now >= c.nextShedTime && getUtilization() > failoverLimit
 	mustShed := mayShed && getUtilization() > headroom
 	if mustShed || c.isOverloaded() {
 		c.markOverloaded(Uplink)
 	}
 	if mustShed {
-		c.nextShedTime = c.now + shedInterval
+		c.nextShedTime, c.surplus = c.now+shedInterval, nil
 	}
 	for element := c.viewers.members.Back(); mayShed && element != nil && getUtilization() > 1; {
 		newest := element.Value.(*Reservation)
@@ -226,10 +232,18 @@ func (c *Controller) relieveUplink() {
 			return
 		}
 		element, load = element.Prev(), load.add(newest.demand, -1)
-		if newest.demand.byteRate > 0 && c.uplink.explainsHealth(Health(newest.health.Load())) {
-			c.revoke(newest)
+		if !c.shedIfHarmed(newest) && mustShed {
+			c.surplus = append(c.surplus, newest)
 		}
 	}
+}
+
+// shedIfHarmed revokes a viewer whose own connection shows the uplink's limit.
+func (c *Controller) shedIfHarmed(r *Reservation) (isShed bool) {
+	if isShed = r.account == &c.viewers && r.demand.byteRate > 0 && c.uplink.explainsHealth(Health(r.health.Load())); isShed {
+		c.revoke(r)
+	}
+	return isShed
 }
 
 // getUtilizations returns the share of each resource that load needs.

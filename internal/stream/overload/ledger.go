@@ -11,8 +11,9 @@ import (
 type demand struct {
 	// sessionCount counts the subscribers that get frames, which a paused one does not.
 	viewerCount, sessionCount, descriptorCount int64
-	// byteRate is what is sent now, and costs CPU time. peakRate is what can come to be needed of the uplink.
-	byteRate, peakRate, memoryBytes int64
+	// The rates are those of Rates: Present, Moving and Peak.
+	presentRate, byteRate, peakRate int64
+	memoryBytes                     int64
 }
 
 func (d demand) add(other demand, sign int64) demand {
@@ -20,16 +21,23 @@ func (d demand) add(other demand, sign int64) demand {
 		viewerCount:     d.viewerCount + sign*other.viewerCount,
 		sessionCount:    d.sessionCount + sign*other.sessionCount,
 		descriptorCount: d.descriptorCount + sign*other.descriptorCount,
+		presentRate:     d.presentRate + sign*other.presentRate,
 		byteRate:        d.byteRate + sign*other.byteRate,
 		peakRate:        d.peakRate + sign*other.peakRate,
 		memoryBytes:     d.memoryBytes + sign*other.memoryBytes,
 	}
 }
 
+// omitPeaks returns the demand by which a failover is judged, because its viewers would lose frames to an estimate.
+func (d demand) omitPeaks() demand {
+	d.peakRate = d.presentRate
+	return d
+}
+
 // addViewer omits the rate of a first viewer, so that no limit of the rate keeps a node empty.
 func (d demand) addViewer(viewer demand) demand {
 	if d.byteRate == 0 {
-		viewer.byteRate, viewer.peakRate = 0, 0
+		viewer.presentRate, viewer.byteRate, viewer.peakRate = 0, 0, 0
 	}
 	return d.add(viewer, 1)
 }
@@ -47,7 +55,7 @@ type Reservation struct {
 	demand  demand
 	account *account
 	element *list.Element
-	// grantedRate is the peakRate for which the holder was admitted, or for which its standby was kept.
+	// grantedRate is the presentRate for which the holder was admitted, or for which its standby was kept.
 	grantedRate int64
 	// probationEnd is 0 unless the holder is a NewViewer.
 	probationEnd time.Duration

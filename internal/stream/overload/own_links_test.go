@@ -20,10 +20,13 @@ type audience struct {
 	*Controller
 	viewers  []*linkedViewer
 	counters UplinkCounters
+	// Each packet to a fast viewer is lost with the probability fastLossRatio, which delays its connection.
+	fastLossRatio float64
+	random        *rand.Rand
 }
 
 func newAudience(random *rand.Rand, fastCount, phoneCount int) *audience {
-	a := &audience{Controller: New(Limits{})}
+	a := &audience{Controller: New(Limits{}), random: random}
 	for _, index := range random.Perm(fastCount + phoneCount) {
 		a.admitViewer(index < phoneCount)
 	}
@@ -58,6 +61,9 @@ func (a *audience) advance(duration time.Duration, passedShare float64) {
 			sample.PendingTime, sample.HasBeenFast = 0, true
 			if viewer.isPhone && passedShare < 1 {
 				sample.PendingTime, share = time.Second, passedShare
+			} else if !viewer.isPhone && a.fastLossRatio > 0 && a.random.Float64() < packetCount*a.fastLossRatio {
+				sample.PendingTime = 4 * roundTrip
+				sample.LossCount++
 			}
 			sample.DeliveredCount += uint32(packetCount * share)
 			sample.LossCount += packetCount - uint32(packetCount*share)

@@ -39,9 +39,9 @@ func (c *Controller) Admit(r *Reservation, class Class, byteRate int64) error {
 	defer c.mutex.Unlock()
 	target, needed, load := &c.viewers, c.getViewerDemand(byteRate), c.sumSubscribers()
 	resource, isFull := c.findRefusal(class, load, needed)
-	grantedRate := needed.peakRate
+	grantedRate := needed.presentRate
 	if r.account != nil && r.account.isStandby {
-		grantedRate = r.demand.peakRate
+		grantedRate = r.demand.presentRate
 		resource, isFull = CPU, c.lacksCPUForFailover(load.addViewer(needed))
 	}
 	if isFull {
@@ -64,8 +64,8 @@ func (c *Controller) Admit(r *Reservation, class Class, byteRate int64) error {
 func (c *Controller) ConfirmAdmission(r *Reservation) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	load := c.sumSubscribers()
-	if r.account == nil || float64(r.demand.peakRate) <= rateRipple*float64(r.grantedRate) || load.peakRate == r.demand.peakRate {
+	load := c.sumSubscribers().omitPeaks()
+	if r.account == nil || float64(r.demand.presentRate) <= rateRipple*float64(r.grantedRate) || load.presentRate == r.demand.presentRate {
 		return nil
 	}
 	utilizations, resource := c.getUtilizations(load), Egress
@@ -80,6 +80,9 @@ func (c *Controller) ConfirmAdmission(r *Reservation) error {
 
 // findRefusal returns the resource that has no capacity for a subscriber of class beside load.
 func (c *Controller) findRefusal(class Class, load, needed demand) (resource Resource, isRefused bool) {
+	if class == ResumingViewer {
+		load, needed = load.omitPeaks(), needed.omitPeaks()
+	}
 	switch {
 	case class == ChildRelay:
 		return Descriptors, c.getUtilizations(load)[Descriptors] >= relayDescriptorRatio
@@ -112,8 +115,9 @@ func (c *Controller) getViewerDemand(byteRate int64) demand {
 	sessionCount := max(load.sessionCount, 1)
 	return demand{
 		viewerCount: 1, sessionCount: 1, descriptorCount: 1,
-		byteRate: cmp.Or(byteRate, load.byteRate/sessionCount, DefaultByteRate),
-		peakRate: cmp.Or(byteRate, load.peakRate/sessionCount, DefaultByteRate),
+		presentRate: cmp.Or(byteRate, load.presentRate/sessionCount, DefaultByteRate),
+		byteRate:    cmp.Or(byteRate, load.byteRate/sessionCount, DefaultByteRate),
+		peakRate:    cmp.Or(byteRate, load.peakRate/sessionCount, DefaultByteRate),
 	}
 }
 
@@ -128,9 +132,9 @@ func (c *Controller) ReserveStandby(r *Reservation, relay string, byteRate int64
 	if !r.IsOptional {
 		load = load.add(optional, -1)
 	}
-	resource, isFull := c.findRefusal(NewViewer, load, needed)
+	resource, isFull := c.findRefusal(NewViewer, load.omitPeaks(), needed.omitPeaks())
 	if isFull && !c.limitsStandbys(resource) {
-		resource, isFull = c.findRefusal(NewViewer, c.sumSubscribers(), needed)
+		resource, isFull = c.findRefusal(NewViewer, c.sumSubscribers().omitPeaks(), needed.omitPeaks())
 	}
 	if isFull {
 		return c.refuse(resource)
@@ -162,15 +166,28 @@ func (c *Controller) CountStandbys() map[string]int {
 }
 
 // SetByteRate changes the rate of a subscriber or a standby. With 0, it needs neither CPU nor uplink.
-func (c *Controller) SetByteRate(r *Reservation, byteRate int64) { c.SetRates(r, byteRate, byteRate) }
+func (c *Controller) SetByteRate(r *Reservation, byteRate int64) {
+	c.SetRates(r, Rates{Present: byteRate, Moving: byteRate, Peak: byteRate})
+}
 
-// SetRates is SetByteRate for a holder that now gets byteRate, but can come to need peakRate without another admission.
-func (c *Controller) SetRates(r *Reservation, byteRate, peakRate int64) {
+// Rates are a subscriber's needs in bytes per second, from the lowest to the highest.
+type Rates struct {
+	// Present is what it is sent now. It decides who is shed, and who may fail over.
+	Present int64
+	// Moving is what it is sent once a still picture moves. It predicts the CPU time.
+	Moving int64
+	// Peak also covers a link that recovers and a keyframe's burst. It decides which new viewers the uplink takes.
+	Peak int64
+}
+
+// SetRates is SetByteRate for a holder whose rate can grow without another admission.
+func (c *Controller) SetRates(r *Reservation, rates Rates) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if r.account != nil {
 		previous := r.demand
-		r.demand.byteRate, r.demand.peakRate, r.demand.sessionCount = byteRate, peakRate, min(byteRate, 1)
+		r.demand.presentRate, r.demand.byteRate, r.demand.peakRate = rates.Present, rates.Moving, rates.Peak
+		r.demand.sessionCount = min(rates.Moving, 1)
 		r.account.total = r.account.total.add(previous, -1).add(r.demand, 1)
 	}
 }
@@ -224,7 +241,7 @@ func (c *Controller) getReplayRate() float64 {
 	}
 	for _, limit := range []float64{uplinkRate / headroom, float64(c.limits.EgressRate)} {
 		if limit > 0 {
-			byteRate = min(byteRate, limit-float64(load.byteRate))
+			byteRate = min(byteRate, limit-float64(load.presentRate))
 		}
 	}
 	return max(byteRate, 0)
@@ -235,8 +252,8 @@ func (c *Controller) reclaimCapacity() {
 	for _, standbys := range c.standbys {
 		for newest := standbys.getNewest(); newest != nil; newest = standbys.getNewest() {
 			others := c.sumAfterFailure(standbys).add(newest.demand, -1)
-			others.byteRate, others.peakRate = int64(float64(others.byteRate)/rateRipple), int64(float64(others.peakRate)/rateRipple)
-			resource, isLacking := c.findLack(others, newest.demand, failoverLimit)
+			others.presentRate, others.byteRate = int64(float64(others.presentRate)/rateRipple), int64(float64(others.byteRate)/rateRipple)
+			resource, isLacking := c.findLack(others.omitPeaks(), newest.demand.omitPeaks(), failoverLimit)
 			if (!isLacking || !c.limitsStandbys(resource)) && !c.isOverloaded() {
 				break
 			}

@@ -39,7 +39,7 @@ func (s *policerSuspicion) addWindow(start, end UplinkCounters, load demand, isR
 		s.startedAt, s.hasRecurred = end.At, false
 	}
 	if !s.hasRecurred {
-		s.byteRate.value, s.hasRecurred = float64(load.byteRate), end.At-s.startedAt >= minRecurrence
+		s.byteRate.value, s.hasRecurred = float64(load.presentRate), end.At-s.startedAt >= minRecurrence
 	}
 	s.byteRate.learnedAt, s.byteRate.doublingTime = end.At, queueDoublingTime
 }
@@ -48,5 +48,5 @@ func (s *policerSuspicion) addWindow(start, end UplinkCounters, load demand, isR
 func (m *uplinkModel) exceedsSuspectedRate(now time.Duration, load demand) bool {
 	s := &m.suspicion
 	return m.capacity.get(now) == 0 && (s.hasRecurred || now-s.byteRate.learnedAt < briefSuspicionTime) &&
-		utilization.GetRatio(float64(load.byteRate), s.byteRate.get(now)) > 1
+		utilization.GetRatio(float64(load.presentRate), s.byteRate.get(now)) > 1
 }

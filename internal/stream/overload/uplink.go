@@ -32,10 +32,13 @@ const (
 	minPolicedLossRatio = 0.05
 	// Losses are no policer's if less than half of its rate passes in minRefutingWindowCount lossy windows in a row.
 	minRefutingWindowCount = 3
-	// A viewer is a witness against a policer once it has lost no packet for minLosslessTime. A policer spares
-	// less than minWitnessShare of the viewers so completely. See journal/bugs/bp123-slow-viewers-shed-fast-viewers.md.
-	minLosslessTime = time.Second
-	minWitnessShare = 0.1
+	// A viewer is a witness against a policer once its loss ratio has been below maxWitnessLossRatio for lossMemoryTime.
+	// A policer spares less than minWitnessShare of the viewers so well. See journal/bugs/bp123-slow-viewers-shed-fast-viewers.md.
+	maxWitnessLossRatio = 0.03
+	lossMemoryTime      = time.Second
+	minWitnessShare     = 0.1
+	// priorPacketCount delivered packets join those ratios, so that one loss among few packets does not exceed them.
+	priorPacketCount = 20
 	// A refutation by witnesses lasts for refutationTime, so that one window with fewer of them changes nothing.
 	refutationTime = 3 * lossWindow
 	// A connection is behind if it was delayed for minDelayedShare of the recent time, which one keyframe does not cause.
@@ -78,10 +81,12 @@ type Connection struct {
 	Latest ConnectionSample
 	// The recent counts decay with lossTimeConstant.
 	recentPacketCount, recentLossCount, recentUnqueuedLossCount float64
+	// recentTotalLossCount includes the losses that the viewer's own link explains.
+	recentTotalLossCount float64
 	// delayedShare is the part of the recent time in which the connection was delayed.
 	delayedShare float64
-	// lossFreeAt is minLosslessTime after the latest sample that had a loss.
-	lossFreeAt time.Duration
+	// These are lossMemoryTime after the latest samples beyond maxWitnessLossRatio and minPolicedLossRatio.
+	witnessAt, lossyUntil time.Duration
 }
 
 // AddSample ignores a loss that the viewer's own link explains: one next to a longer round trip, because
@@ -99,8 +104,11 @@ func (c *Connection) AddSample(sample ConnectionSample) Verdict {
 			c.recentUnqueuedLossCount += lossCount
 		}
 	}
-	if lossCount > 0 {
-		c.lossFreeAt = sample.At + minLosslessTime
+	c.recentTotalLossCount = decay*c.recentTotalLossCount + lossCount
+	if lossRatio := c.recentTotalLossCount / (c.recentPacketCount + priorPacketCount); lossRatio > maxWitnessLossRatio {
+		if c.witnessAt = sample.At + lossMemoryTime; lossRatio > minPolicedLossRatio {
+			c.lossyUntil = c.witnessAt
+		}
 	}
 	c.Latest = sample
 
@@ -127,9 +135,9 @@ func (c *Connection) HasUnqueuedLoss() bool {
 	return c.Latest.HasBeenFast && c.recentUnqueuedLossCount > minPolicedLossRatio*c.recentPacketCount
 }
 
-// IsWitness reports whether the connection carries a whole stream in time and without any loss.
+// IsWitness reports whether the connection carries a whole stream in time and with little loss.
 func (c *Connection) IsWitness() bool {
-	return c.Latest.HasBeenFast && c.GetHealth() == OnTime && c.Latest.At >= c.lossFreeAt
+	return c.Latest.HasBeenFast && c.GetHealth() == OnTime && c.Latest.At >= c.witnessAt
 }
 
 // Health says which limits of the uplink can explain the state of one viewer's connection.
@@ -139,8 +147,10 @@ type Health uint32
 const (
 	// BehindWithLoss also applies to a connection without a sample.
 	BehindWithLoss Health = iota
-	// Behind has no recent loss, so a policer is not the cause.
+	// Behind has too little recent loss for a policer to be the cause.
 	Behind
+	// OnTimeWithLoss has a policer's losses on its own connection, which TCP still repairs in time.
+	OnTimeWithLoss
 	// OnTime is harmed by no limit.
 	OnTime
 )
@@ -148,9 +158,11 @@ const (
 // GetHealth reflects the recent samples.
 func (c *Connection) GetHealth() Health {
 	switch {
+	case c.delayedShare < minDelayedShare && c.HasUnqueuedLoss() && c.Latest.At < c.lossyUntil:
+		return OnTimeWithLoss
 	case c.delayedShare < minDelayedShare:
 		return OnTime
-	case c.Latest.At >= c.lossFreeAt:
+	case c.Latest.At >= c.lossyUntil:
 		return Behind
 	}
 	return BehindWithLoss
@@ -181,9 +193,9 @@ func (c UplinkCounters) getUnqueuedShareSince(earlier UplinkCounters) float64 {
 	return utilization.GetRatio(c.UnqueuedLossCount-earlier.UnqueuedLossCount, c.countVerdictsSince(earlier))
 }
 
-// hasWitnessesSince reports whether the verdicts since earlier refute a policer, whose losses all viewers would share.
-func (c UplinkCounters) hasWitnessesSince(earlier UplinkCounters) bool {
-	return utilization.GetRatio(c.WitnessCount-earlier.WitnessCount, c.countVerdictsSince(earlier)) >= minWitnessShare
+// getWitnessShareSince returns the share of the verdicts since earlier that speak against a policer.
+func (c UplinkCounters) getWitnessShareSince(earlier UplinkCounters) float64 {
+	return utilization.GetRatio(c.WitnessCount-earlier.WitnessCount, c.countVerdictsSince(earlier))
 }
 
 // countVerdictsSince omits Starting.
@@ -233,6 +245,7 @@ type uplinkModel struct {
 	trial        limitTrial
 	// Until refutedUntil, witnesses have shown that the losses are on the viewers' own links.
 	refutedUntil time.Duration
+	proof        loadProof
 }
 
 // lossEpisode tests whether losses depend on the load. A policer passes the same rate after viewers have been shed,
@@ -300,7 +313,10 @@ func (m *uplinkModel) measurePolicer(start, end UplinkCounters, load demand) {
 	isLossy = isLossy || share >= minUnqueuedShare && share*float64(load.viewerCount) >= minAffectedCount
 	m.policedTime = 0
 	// The first window of a period includes samples from before the losses.
-	if isLossy && len(m.lossPeriod) > 0 && end.hasWitnessesSince(start) {
+	witnessShare := end.getWitnessShareSince(start)
+	m.proof.addWindow(start, end, load, isLossy && witnessShare < minUnprovenWitnessShare)
+	mayBypass := m.proof.isExceeded(load) && share >= minUnqueuedShare && witnessShare < minUnprovenWitnessShare
+	if isLossy && len(m.lossPeriod) > 0 && witnessShare >= minWitnessShare && !mayBypass {
 		m.refutedUntil = end.At + refutationTime
 	}
 	if isLossy {
@@ -312,25 +328,36 @@ func (m *uplinkModel) measurePolicer(start, end UplinkCounters, load demand) {
 		return
 	}
 	m.lossPeriod = append(m.lossPeriod[max(len(m.lossPeriod)+1-maxLossWindowCount, 0):], start)
+	m.trial.postponeStep(end)
 	if end.At < m.refutedUntil {
 		m.backlogBytes = 0
 		return
 	}
-	m.trial.postponeStep(end)
-	dueBytes := float64(load.byteRate) * (end.At - start.At).Seconds()
+	dueBytes := float64(load.presentRate) * (end.At - start.At).Seconds()
 	m.backlogBytes = max(m.backlogBytes+dueBytes-float64(end.SentBytes-start.SentBytes), 0)
 	elapsed := end.At - m.lossPeriod[0].At
 	byteRate := float64(end.SentBytes-m.lossPeriod[0].SentBytes) / elapsed.Seconds()
 	if elapsed >= lastingDelay && isDelayed && byteRate > 0 && m.backlogBytes >= byteRate*queueDelay.Seconds() {
+		minRate := m.proof.getMinPolicerRate(load)
+		if byteRate < minRate { // a lower rate needs later windows and a new backlog
+			byteRate, m.lossPeriod, m.backlogBytes = minRate, []UplinkCounters{end}, 0
+		}
 		m.trial.addMeasurement(byteRate, m.hasPolicerLimit(end.At))
+		// Losses of all viewers that follow a growth are the experiment that a trial would repeat.
+		m.trial.isConfirmed = m.trial.isConfirmed || minRate > 0 && witnessShare < minWitnessShare
 		m.capacity = learnedLimit{value: byteRate, learnedAt: end.At, doublingTime: policerDoublingTime}
 		m.policedTime, m.episode.policedRate = elapsed, max(m.episode.policedRate, byteRate)
+	} else if share >= minUnqueuedShare {
+		m.abortTrial(end.At)
 	}
 }
 
 // explainsHealth reports whether the limit for which the uplink is busy can have caused health.
 func (m *uplinkModel) explainsHealth(health Health) bool {
-	return health == BehindWithLoss || health == Behind && m.shaper.duration >= lastingDelay
+	if m.shaper.duration >= lastingDelay {
+		return health == BehindWithLoss || health == Behind
+	}
+	return health == BehindWithLoss || health == OnTimeWithLoss
 }
 
 // shortenRefutedLimit keeps a limit that random loss has caused only while that loss lasts.

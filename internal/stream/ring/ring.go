@@ -51,6 +51,8 @@ type Snapshot struct {
 	KeyframeBytes int
 	// ByteRate is the stream's recent mean in message bytes per second.
 	ByteRate float64
+	// MovingByteRate estimates ByteRate while the picture moves, for an epoch without a configured bitrate.
+	MovingByteRate float64
 	// FrameInterval is the recent mean time between two frames' timestamps, or 0 before the second frame.
 	FrameInterval time.Duration
 	// MeanT1Bytes is the recent mean of MessageBytes in T1 and T2 frames.

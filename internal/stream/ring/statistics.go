@@ -38,6 +38,7 @@ type statistics struct {
 	arrivalSeconds   float64
 	lastAppendTime   time.Duration
 	t1Bytes, t1Count float64
+	motion           motionEstimate
 	// catchUpStart is when the current run of frames older than maxTimelyAge began, if isDelayed.
 	catchUpStart time.Duration
 	isDelayed    bool
@@ -53,6 +54,7 @@ func (s *statistics) updateSnapshot(next *Snapshot, frame *Frame) {
 		s.hasFrame, s.lastTimestamp, s.lastAppendTime = true, frame.Timestamp, frame.AppendTime
 	}
 	next.ByteRate = s.totalBytes / max(s.seconds, s.arrivalSeconds/maxArrivalRateRatio)
+	next.MovingByteRate = s.motion.updateByteRate(s.seconds, next.ByteRate)
 	if !s.isDelayed {
 		s.catchUpStart = frame.AppendTime
 	}
@@ -79,7 +81,8 @@ func (s *statistics) startEpoch(next *Snapshot, frame *Frame) {
 	}
 	totalBytes := float64(kbps) * BytesPerKilobit * weight.Seconds()
 	*s = statistics{seconds: weight.Seconds(), arrivalSeconds: weight.Seconds(), totalBytes: totalBytes}
-	next.ByteRate = totalBytes / s.seconds
+	next.ByteRate, s.motion = totalBytes/s.seconds, newMotionEstimate(frame.Config)
+	next.MovingByteRate = s.motion.assumedRate
 	next.KeyframeInterval = time.Duration(frame.Config.KeyframeIntervalMillis) * time.Millisecond
 }
 
@@ -87,13 +90,14 @@ func (s *statistics) startEpoch(next *Snapshot, frame *Frame) {
 func (s *statistics) addFrame(frame *Frame) (interval time.Duration) {
 	interval = min(max(frame.Timestamp-s.lastTimestamp, time.Millisecond), maxFrameInterval)
 	decay := 1 - float64(interval)/float64(rateWindow)
-	for _, sum := range [...]*float64{&s.seconds, &s.arrivalSeconds, &s.totalBytes, &s.t1Bytes, &s.t1Count} {
+	for _, sum := range [...]*float64{&s.seconds, &s.arrivalSeconds, &s.totalBytes, &s.t1Bytes, &s.t1Count, &s.motion.deltaBytes, &s.motion.movingSeconds} {
 		*sum *= decay
 	}
 	size := float64(frame.MessageBytes)
 	s.lastTimestamp, s.seconds, s.totalBytes = frame.Timestamp, s.seconds+interval.Seconds(), s.totalBytes+size
 	s.arrivalSeconds += min(frame.AppendTime-s.lastAppendTime, maxFrameInterval).Seconds()
 	s.lastAppendTime = frame.AppendTime
+	s.motion.addFrame(frame, interval, s.seconds)
 	return interval
 }
 
