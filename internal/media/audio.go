@@ -1,6 +1,7 @@
 package media
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
@@ -33,7 +34,8 @@ func (r *reader) handleAudio(packet *container.Packet) error {
 	if len(payloads) == 0 {
 		r.warnOnce("audio packets are skipped, because " + err.Error())
 	}
-	for _, packet.Data = range payloads {
+	for _, payload := range payloads {
+		packet.Data = bytes.Clone(payload) // a queue counts its length, so it must not retain the whole message
 		if err := r.addAudio(packet); err != nil {
 			return err
 		}

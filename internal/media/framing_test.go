@@ -128,3 +128,20 @@ func TestOpusWithAnEmptySequenceStartIsStereo(t *testing.T) {
 		t.Errorf("read %+v, with warnings %q", audio, warnings)
 	}
 }
+
+func TestADTSPacketRetainsNoOtherPartOfItsMessage(t *testing.T) {
+	tags := mediatest.ListFLVTags(2 * protocol.MaxTrackSkew)
+	for index := range tags {
+		if tag := &tags[index]; strings.HasPrefix(tag.Body, mediatest.FLVAACPacket) {
+			packets := mpeg4audio.ADTSPackets{
+				{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: 44100, ChannelConfig: 2, AU: []byte{1}},
+				{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: 44100, ChannelConfig: 2, AU: make([]byte, 1000)},
+			}
+			tag.Body = tag.Body[:2] + string(testenv.Must(packets.Marshal())(t))
+		}
+	}
+	_, audio, _ := readTracks(t, bytes.NewReader(mediatest.BuildFLV(tags)))
+	if len(audio) == 0 || len(audio[0].Payload) != 1 || cap(audio[0].Payload) >= 1000 {
+		t.Errorf("the first of %d packets must have 1 byte and a buffer of its own", len(audio))
+	}
+}

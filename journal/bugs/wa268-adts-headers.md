@@ -8,6 +8,8 @@
 
 **Test.** `TestADTSHeadersInFLVAreRemoved` failed before the fix.
 
-**Cost.** None.
+**The first fix failed.** Its packets were slices of their message, which the ingest node's queue did not count. An independent model tester raised the heap to 961 MiB with one stream. They are now copied, which `TestADTSPacketRetainsNoOtherPartOfItsMessage` checks.
+
+**Cost.** One copy of each such packet.
 
 **What remains.** Recordings that already have such packets keep them.
