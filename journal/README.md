@@ -264,6 +264,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [LD301: a rollback of etcd during an outage deleted a played match](bugs/ld301-rollback-cancels-played-schedule.md)
 - [LD302: an adoption expired the recordings of an upgraded cluster at once](bugs/ld302-adoption-expires-old-format.md)
 - [LD362: An origin that was cut from the coordinators kept a sending match interrupted and unsaved](bugs/ld362-cut-origin-keeps-match-interrupted.md)
+- [LD366: An origin that the coordinators had added to a delayed match hid its encoder](bugs/ld366-added-origin-hides-encoder.md)
 
 ## Bugs: security
 
@@ -281,6 +282,8 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [SEC22: One audio message retained 56 MB of warnings](bugs/sec22-unbounded-warnings.md)
 - [SEC23: A running viewer ignored a new token](bugs/sec23-running-viewer-ignores-new-token.md)
 - [SEC360: A coordinator that had missed a revocation gave the viewer access again](bugs/sec360-revocation-missed-by-a-coordinator.md)
+- [SEC364: After a false interruption, spectators replayed frames before their release](bugs/sec364-false-interruption-releases-frames.md)
+- [SEC365: After a takeover in a partition, spectators got the replaced encoder's frames early](bugs/sec365-replaced-encoder-frames-released-early.md)
 
 ## Bugs: wrong answers
 

@@ -26,6 +26,7 @@ type delayedOutput struct {
 
 	mutex sync.Mutex
 	ages  []time.Duration // of each frame at its release
+	last  protocol.FrameID
 	end   *protocol.End
 }
 
@@ -36,7 +37,7 @@ func (o *delayedOutput) SubscriberCount() int          { return o.subscriberCoun
 func (o *delayedOutput) Append(frame *protocol.Frame) bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.ages = append(o.ages, clock.Now()-frame.CaptureTime)
+	o.ages, o.last = append(o.ages, clock.Now()-frame.CaptureTime), frame.FrameID
 	return true
 }
 
@@ -217,4 +218,21 @@ func TestResumptionShortensNoPlaylistOfASpectator(t *testing.T) {
 	if resumedCount := countSegments(); interruptedCount == 0 || resumedCount < interruptedCount {
 		t.Errorf("the playlist has %d segments during the interruption, and %d after it", interruptedCount, resumedCount)
 	}
+}
+
+func TestUnsavedFramesOfAReplacedEncoderAreNotReleased(t *testing.T) {
+	c, w := startDelayedMatch(t, time.Second, 5)
+	w.Close()
+	c.grantEpoch("m", time.Minute)
+	c.waitForDecision("m", nodeIDs...)
+	unsaved := record.Record{Type: record.TypeFrame, Match: w.assignment.Key(), Frame: archivetest.NewFrame("m", 1, 6)}
+	for _, node := range c.nodes { // whichever answers first
+		testenv.RequireNoError(t, node.store.Merge(t.Context(), unsaved))
+	}
+	output := &delayedOutput{subscriberCount: 1}
+	line := w.startDelayLine(output)
+	c.recordEnd(0)
+	output.waitForEnd(t)
+	line.Close()
+	testenv.RequireEqual(t, fmt.Sprint("the last released frame ", output.last, " is saved"), output.last.Sequence <= 5, true)
 }

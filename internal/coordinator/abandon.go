@@ -116,7 +116,7 @@ func (a *abandonSweeper) sweepMatches(ctx context.Context) {
 		isIdle := !publishing[live.Record.Key()] && !saving[live.Record.Key()]
 		if isIdle && !table.hasLateOrigin(&live.Record.Assignment) && !live.Record.Ending {
 			epoch := matchEpoch{live.Record.Key(), live.Record.Epoch}
-			if s.store.CheckWritable() != nil || a.unanswered[epoch.key] && !table.hasReportingOrigin(&live.Record.Assignment) {
+			if s.store.CheckWritable() != nil || a.unanswered[epoch.key] && !table.hasOnlyReportingOrigins(&live.Record.Assignment) {
 				// This coordinator may be partitioned from the origins, or unable to record an End, so the idle time does not advance.
 				a.idleTimes[epoch] = previous[epoch]
 			} else if a.idleTimes[epoch] = previous[epoch] + sweepInterval; a.idleTimes[epoch] > s.config.AbandonTimeout {
@@ -169,8 +169,8 @@ func (t *nodeTable) hasLateOrigin(match *cluster.Assignment) bool {
 	return slices.ContainsFunc(match.Origins, t.reportsOnlyToPeers)
 }
 
-func (t *nodeTable) hasReportingOrigin(match *cluster.Assignment) bool {
-	return slices.ContainsFunc(match.Origins, func(id string) bool { return isReportCurrent(t.reports[id]) })
+func (t *nodeTable) hasOnlyReportingOrigins(match *cluster.Assignment) bool {
+	return !slices.ContainsFunc(match.Origins, func(id string) bool { return !isReportCurrent(t.reports[id]) })
 }
 
 func (t *nodeTable) reportsOnlyToPeers(id string) bool {

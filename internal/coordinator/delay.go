@@ -94,8 +94,9 @@ type matchEnd struct {
 	endedAt int64
 }
 
-// endReleaser releases the end of a delayed match once this process has known of it for the delay. It reads
-// no wall clock, so a restart of all coordinators postpones a release and nothing advances one. One goroutine owns it.
+// endReleaser releases the end of a delayed match once this process has known of it for the delay. An interruption counts
+// from its decision. It reads no wall clock, so a restart of all coordinators postpones a release and nothing advances one.
+// One goroutine owns it.
 type endReleaser struct {
 	server    *server
 	seenTimes map[matchEnd]time.Duration
@@ -111,7 +112,9 @@ func (r *endReleaser) releaseDueEnds(ctx context.Context) {
 		match := cached.Record
 		end := matchEnd{match.Key(), match.EndedAt.UnixNano()}
 		seenAt, isKnown := previous[end]
-		if !isKnown {
+		if !isKnown && match.Abandoned && match.NeedsDecision() {
+			continue // its encoder may still be saving on archive nodes that the fence has not reached
+		} else if !isKnown {
 			seenAt = now
 		}
 		if r.seenTimes[end] = seenAt; now-seenAt >= match.Key().GetDelay() && r.server.store.HasQuorum() {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
@@ -72,4 +73,34 @@ func TestEndOfAReleasedInterruptionIsNotWithheld(t *testing.T) {
 	if match := f.getRecord(0, "final"); !match.IsFinished() || match.IsWithholding() {
 		t.Errorf("the record is %+v; expected a finished match whose end is released", match)
 	}
+}
+
+func TestDelayOfAnInterruptionCountsFromItsDecision(t *testing.T) {
+	t.Parallel()
+	f, _ := startDelayedFixture(t, "600000", time.Hour)
+	started, _ := f.serversByID.Load("coordinator-0")
+	s := started.(*server)
+	countTimedEnds := func(openLedgerCount uint32) int { // the fixture's archive nodes answer no query, so nothing decides a ledger
+		f.waitForCondition("the cache has the interruption", func() bool {
+			if ends := s.listWithheldEnds(); len(ends) == 1 && len(ends[0].Record.Ledgers.Open) == int(openLedgerCount) {
+				return true
+			}
+			if match, err := s.store.GetMatch(t.Context(), "final"); err == nil {
+				match.State, match.Abandoned, match.EndedAt, match.Ledgers.Open = protocol.MatchEnded, true, match.StartedAt, nil
+				for index := range openLedgerCount {
+					match.Ledgers.Open = append(match.Ledgers.Open, cluster.Ledger{
+						LedgerID: cluster.LedgerID{Epoch: 1, Number: index + 1, Nonce: 1},
+						Members:  []cluster.Member{{Node: "archive-0"}, {Node: "archive-1"}, {Node: "archive-2"}},
+					})
+				}
+				_, _ = s.store.PutMatch(t.Context(), match) // the next attempt follows a conflict
+			}
+			return false
+		})
+		releaser := endReleaser{server: s}
+		releaser.releaseDueEnds(t.Context())
+		return len(releaser.seenTimes)
+	}
+	requireEqual(t, "count of timed ends before the decision", countTimedEnds(2), 0)
+	requireEqual(t, "count of timed ends after it", countTimedEnds(1), 1)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator/grant"
 	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
@@ -105,4 +106,20 @@ func TestEncoderThatSavesIsNotReplacedWhileItsOriginsAreCutOff(t *testing.T) {
 		}
 		return strings.Contains(err.Error(), "an encoder is saving frames")
 	})
+}
+
+// The origin that answers has never had the encoder, as one that the coordinators have added.
+func TestOriginWithoutTheEncoderProvesNoSilence(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Spec{Coordinators: 1, Origins: 2, Relays: 1, Archives: 3}, Config{AbandonTimeout: time.Hour})
+	f.serveGrowingReplicas()
+	f.stopAndWaitUntilDead(f.startMatch(0, "saving").Origins[0].Node)
+	s, match := f.startSweeper().server, f.getRecord(0, "saving")
+	requireEqual(t, "hasOnlyReportingOrigins", s.nodes.Load().hasOnlyReportingOrigins(&match.Assignment), false)
+	evidence := grant.Evidence{Origins: []grant.OriginEvidence{{}, {Status: &protocol.EncoderStatus{Epoch: 1}}}}
+	f.waitForCondition("the archive nodes show the encoder", func() bool {
+		return isEncoderActive(s.checkUnprobedEncoder(t.Context(), match, evidence))
+	})
+	evidence.Origins[1].Status.ConnectedEpoch = 1
+	testenv.RequireNoError(t, s.checkUnprobedEncoder(t.Context(), match, evidence))
 }

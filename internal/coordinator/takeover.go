@@ -53,9 +53,12 @@ func (s *server) takeOverMatch(ctx context.Context, match store.Match, requestID
 	return s.replaceEncoder(ctx, match, keyID, evidence)
 }
 
-// checkUnprobedEncoder asks the archive nodes if no origin has answered, because only the coordinators may be cut from those.
+// checkUnprobedEncoder asks the archive nodes if only origins that have not answered can know of the encoder.
+// The coordinators alone may be cut from those.
 func (s *server) checkUnprobedEncoder(ctx context.Context, match cluster.MatchRecord, evidence grant.Evidence) error {
-	if len(match.Archives) == 0 || slices.ContainsFunc(evidence.Origins, func(origin grant.OriginEvidence) bool { return origin.Status != nil }) {
+	answers := slices.DeleteFunc(slices.Clone(evidence.Origins), func(origin grant.OriginEvidence) bool { return origin.Status == nil })
+	knowsEncoder := func(origin grant.OriginEvidence) bool { return origin.Status.ConnectedEpoch == match.Epoch }
+	if len(match.Archives) == 0 || len(answers) > 0 && len(answers) == len(evidence.Origins) || slices.ContainsFunc(answers, knowsEncoder) {
 		return nil
 	}
 	return s.checkArchiveIdle(ctx, match)

@@ -74,8 +74,10 @@ func (l *Line) pollArchive(ctx context.Context, readsFrames bool) error {
 		return nil
 	}
 	recording := l.Archive.QueryRecording(ctx, &match)
+	var decision cluster.Decision
 	l.updateQueue(func(now time.Duration) {
-		if l.match = cluster.MergeRecords(recording.Match, l.match); recording.IsDeleted {
+		l.match = cluster.MergeRecords(recording.Match, l.match)
+		if decision = l.match.Decision; recording.IsDeleted {
 			l.queue.discard()
 		} else if l.match.IsFinished() { // no encoder sends the End of a request
 			l.queue.addEnd(now, protocol.End{Last: protocol.FrameID{Epoch: l.match.Epoch, Sequence: l.match.LastSequence}})
@@ -93,6 +95,9 @@ func (l *Line) pollArchive(ctx context.Context, readsFrames bool) error {
 	for _, number := range slices.Sorted(maps.Keys(sequences)) {
 		if epoch := stored.GetEpoch(number); epoch.Descriptor != nil {
 			epoch.Frames = epoch.Frames.Intersect(sequences[number])
+			if number < decision.Floor.Epoch { // a replaced encoder's unsaved frames can be younger than the bounds of the next epoch
+				epoch.Frames = epoch.Frames.Intersect(decision.GetEpoch(number).ListEligible())
+			}
 			failures = append(failures, l.readEpoch(ctx, recording.Replicas, &epoch, bounds))
 		}
 	}
