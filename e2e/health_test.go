@@ -50,11 +50,14 @@ func TestStatusShowsVersionsAndThePublishersActiveOrigin(t *testing.T) {
 	if count := strings.Count(status, release); count != len(f.Nodes) {
 		t.Errorf("%d nodes have the version %s; expected %d:\n%s", count, release, len(f.Nodes), status)
 	}
-	for line := range strings.Lines(status) {
-		node, _, _ := strings.Cut(line, " ")
-		isActive := strings.Contains(readText(t, publisher.LogPath), "the active origin is "+node+"\n")
-		if isActive != strings.Contains(line, "active for 1 ") {
-			t.Errorf("the status has %q, but the publisher reports isActive = %t", line, isActive)
+	testenv.WaitUntil(t, testcluster.Timeout, func() error { // the encoder moves if its origin's host stalls
+		reports := strings.Split(readText(t, publisher.LogPath), "the active origin is ")
+		for line := range strings.Lines(testenv.Must(f.RunCommand(t, "status"))(t)) {
+			node, _, _ := strings.Cut(line, " ")
+			if isActive := strings.HasPrefix(reports[len(reports)-1], node+"\n"); isActive != strings.Contains(line, "active for 1 ") {
+				return fmt.Errorf("the status has %q, but the publisher reports isActive = %t", line, isActive)
+			}
 		}
-	}
+		return nil
+	})
 }

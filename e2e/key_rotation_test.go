@@ -44,8 +44,9 @@ func (f *rotationFixture) copyKeysAndWait(expectedPattern string, ids ...string)
 	}
 	testenv.WaitUntil(f.t, testcluster.Timeout, func() error {
 		f.requireAdmission()
-		if status := testenv.Must(f.RunCommand(f.t, "status"))(f.t); !regexp.MustCompile(expectedPattern).MatchString(status) {
-			return fmt.Errorf("status does not match %q:\n%s", expectedPattern, status)
+		status := testenv.Must(f.RunCommand(f.t, "status"))(f.t)
+		if !regexp.MustCompile(expectedPattern).MatchString(status) || strings.Contains(status, slowSavingWarning) {
+			return fmt.Errorf("status does not match %q, or has %q:\n%s", expectedPattern, slowSavingWarning, status)
 		}
 		return nil
 	})

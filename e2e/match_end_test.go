@@ -136,6 +136,7 @@ func TestReplacedEncoderGetsNoEndConfirmation(t *testing.T) {
 				}
 				return nil
 			})
+			time.Sleep(3 * time.Second) // an origin that confirms the End after a timeout does so meanwhile
 			testenv.RequireNoError(t, f.FindNode("coordinator-0").Start())
 			testenv.RequireCode(t, <-result, protocol.CodeEncoderReplaced)
 			testenv.RequireNoError(t, f.WaitReady(testcluster.NewContext(t)))

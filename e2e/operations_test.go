@@ -28,6 +28,9 @@ import (
 // readyPattern matches the state of a node that is ready. That is slow while the test's own host stalls.
 const readyPattern = `(ready|slow)`
 
+// slowSavingWarning marks the other cause of the state slow.
+const slowSavingWarning = "Saved slowly"
+
 func TestInvalidArgumentsGetSpecificErrors(t *testing.T) {
 	for arguments, expected := range map[string]string{
 		"rely":                                     `did you mean`,
@@ -74,6 +77,9 @@ func TestTokenAndStatusCommands(t *testing.T) {
 		if !regexp.MustCompile(node.ID + ` +` + string(node.Role) + ` +` + readyPattern + ` `).MatchString(table) {
 			t.Errorf("table does not show %s as ready:\n%s", node.ID, table)
 		}
+	}
+	if strings.Contains(table, slowSavingWarning) {
+		t.Errorf("a node without a match has saved slowly:\n%s", table)
 	}
 	var status cluster.Status
 	testenv.RequireNoError(t, json.Unmarshal([]byte(testenv.Must(runStatus("--token="+token, "--json"))(t)), &status))

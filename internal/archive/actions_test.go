@@ -185,12 +185,14 @@ func (s *sequence) restoreDuringOutage() error {
 	keys := slices.Sorted(maps.Keys(s.history.matches))
 	s.history.mutex.Unlock()
 	var answers []<-chan struct{}
+	minOutage := time.After(membership.LivenessTimeout + 1500*time.Millisecond)
 	for _, key := range keys[:min(len(keys), 4)] {
 		answers = append(answers, s.runEncoder(key.Name()))
 	}
 	for _, answered := range answers { // the coordinator grants once it has given up on the nodes
 		<-answered
 	}
+	<-minOutage // encoders with a grant write unsaved frames meanwhile
 	return cmp.Or(err, s.visitArchives(false, 1, s.startArchive))
 }
 

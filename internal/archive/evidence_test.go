@@ -83,6 +83,7 @@ func TestEncoderThatContinuesBoundsALoss(t *testing.T) {
 	w := c.openWriter(c.getMatch("m").Assignment, 30).appendFrames(31, 39).waitForState("[{31 39}]")
 	// The gap opens another ledger, and only a frame that follows the writer's start in it is fresh.
 	c.waitForSummary(func(held *record.Summary) bool { return held.Ledgers.Floor.Sequence == 30 }, "a", "b")
+	w.MergeReplicaSet(c.getMatch("m").ReplicaSet) // without a frame, only its origin's refresh tells the writer
 	w.waitForVoters("a", "b")
 	w.appendFrames(40, 40).waitForState("[{31 40}]")
 	c.waitForReplay("m", "map[1:[{1 10} {31 40}]] [{1 11 30 lost}] data_loss")

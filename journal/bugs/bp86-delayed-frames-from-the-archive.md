@@ -37,4 +37,4 @@ Archive nodes would keep them in memory with the arrivals. An age at the time of
 to the node's clock, rounding the capture down and the arrival up. A record has one encoding on the wire and on disk, so this needs a new version of
 the append protocol, negotiated during upgrades. That changes the path that saves every match, and has not been built.
 
-**Fixed later** without a new append protocol, as [WA260](wa260-old-delayed-frames.md). Its tests replace the expected failure.
+**Mostly fixed later** without a new append protocol, as [WA260](wa260-old-delayed-frames.md). It remains for the frames of an origin's last second, so the expected failure stays. Removing it was a mistake that a review caught.

@@ -8,7 +8,7 @@
 
 **Fix.** The test waits for any two nodes, with the same replay assertion. Such races were fixed one at a time before, so the kind now fails every time: `DELAYED_REQUEST=NODE:PATH` delays that request by 300 ms in both archive fixtures, and CI runs the package with each node's append connection delayed in turn.
 
-It soon found another: `TestEncoderThatContinuesBoundsALoss` appended a frame before the writer had opened its last ledger, and failed in about one of six delayed runs.
+It soon found another: `TestEncoderThatContinuesBoundsALoss` appended a frame before the writer had opened its last ledger, and failed in about one of six delayed runs. The first correction waited for the writer to learn of that ledger, and timed out in CI, because an idle writer learns of one only from its origin. It had been repeated only with one node delayed.
 
 Six sleeps that stood for a condition now wait for it: the stored end of a log, the answers to restarted encoders, a corrected clock, complete registries, an End that waits for a coordinator, and a relay's snapshot. The sealer's tests assert the fallback on a CPU without VAES, and CI runs them that way too, with the tag `purego`. CI's last lines name each failure's source position.
 
