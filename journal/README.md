@@ -483,6 +483,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [WA373: With a slow clock on one coordinator, a match ends before it starts](bugs/wa373-slow-clock-misdates-the-end.md)
 - [WA374: Coordinators that were cut from the origins and the archive interrupted every match](bugs/wa374-cut-coordinators-interrupt-matches.md)
 - [WA375: A second encoder replaced one that was saving, if the coordinators could not reach its origins](bugs/wa375-takeover-replaces-saving-encoder.md)
+- [WA380: The replay of a finished match could shrink before its decision](bugs/wa380-undecided-replay-has-unsaved-frames.md)
 
 ## Bugs: crashes, hangs and outages
 
@@ -584,6 +585,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [HG160: `FCPublish` got no answer](bugs/hg160-fcpublish.md)
 - [HG161: Viewers stay frozen on a cut site after another encoder takes over](bugs/hg161-cut-site-keeps-viewers.md)
 - [HG162: Placement sent all matches to the few steady hosts](bugs/hg162-placement-overloads-steady-hosts.md)
+- [HG163: Every reaction to a late source adds load to it](bugs/hg163-reactions-to-overload-add-load.md)
 - [HG164: One stall during a still picture stopped live sound and events](bugs/hg164-still-picture-stops-sound.md)
 - [HG165: After its audio clock stopped, the player was silent for as long again](bugs/hg165-audio-clock-stall.md)
 - [HG300: each pass of the mover read all interrupted matches](bugs/hg300-move-queue-reads-interrupted-matches.md)
@@ -691,6 +693,9 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [BP130: the descriptors of upstream connections were not counted](bugs/bp130-upstream-descriptors.md)
 - [BP131: a full `--ring-memory-mib` refused nobody](bugs/bp131-full-ring-memory.md)
 - [BP132 (open): a failure during a crowd's join costs admitted viewers frames](bugs/bp132-failover-during-crowd.md)
+- [BP133: Encoders stay on an origin that slows down gradually](bugs/bp133-encoder-stays-on-slowing-origin.md)
+- [BP134: A site that lacks CPU time freezes its viewers](bugs/bp134-site-short-of-cpu.md)
+- [BP135: The bitrate fell while only a minority struggled](bugs/bp135-bitrate-falls-for-a-minority.md)
 - [BP136: A valid token did not restart a revoked player](bugs/bp136-revoked-player-ignores-token.md)
 - [BP137: A delayed match without a picture took over the home page](bugs/bp137-delayed-match-blacks-out-home-page.md)
 - [BP138: The pages forgot the volume, and had smaller faults](bugs/bp138-volume-and-small-faults.md)
@@ -698,6 +703,8 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [BP140: A hidden player stayed silent at the next match](bugs/bp140-hidden-player-stays-silent.md)
 - [BP310: The records of a match were never freed](bugs/bp310-records-never-freed.md)
 - [BP312: A final gap blocked the MP4 file of an interrupted match](bugs/bp312-final-gap-taken-for-open.md)
+- [BP340 (open): viewers on another route can hide a policer](bugs/bp340-hidden-policer.md)
+- [BP341 (open): losses on almost all viewers' own links look like a policer](bugs/bp341-too-few-witnesses.md)
 - [BP360: A stall of 2.2 s silenced every viewer of an RTMP match for 8 s](bugs/bp360-late-picture-stops-live-sound.md)
 - [BP361: nginx 1.22 ignored `Vary: Sec-Fetch-Dest` of a live playlist](bugs/bp361-two-vary-lines.md)
 - [BP362: with a full etcd, uploads were repeated and moved matches could not be deleted](bugs/bp362-full-etcd-with-a-bucket.md)
