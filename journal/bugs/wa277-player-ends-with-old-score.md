@@ -11,3 +11,13 @@
 **Rejected.** Reading the last segment needs the `replay` scope. Keeping the last 16 event frames for good would give joiners replaced values.
 
 **Cost.** One more frame for each key in a match. WA330 remains for a viewer without a connection.
+
+## Failure of the first fix
+
+A second independent model tester paused a viewer, changed the score during a still picture with sound, and ran `tuvalo end` 3.5 s later. The player ended with the old score.
+Only the publisher's own End repeats the events, and the audio frames had aged them out of the ring.
+
+A ring now also keeps the latest event frame of each key, and a viewer that has missed evicted events gets those first. That is at most 16 frames, or 18 kB, per ring, outside its budget.
+The tests are `TestResumedViewerGetsTheLatestEvictedEventOfEachKey` and `TestEvictedEventsOfAnEarlierEpochAreNotSent`.
+
+**Rejected,** by reading. Repeats on a timer would have to come more often than the usual keyframes, in every match. Sparing those frames from eviction would keep every later event too, and send joiners replaced values.

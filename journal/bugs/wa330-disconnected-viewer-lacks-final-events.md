@@ -8,3 +8,10 @@ when it resumed at once, and ended with the old one when it resumed 40 s later.
 **Open.** A client could read the recording's last segment, but only with the `replay` scope. A fix for every viewer needs the relay to read the events from the archive. Neither was built.
 
 **Test.** `TestKnownBugWA330ViewerThatReturnsLongAfterTheEndLacksTheFinalEvents`.
+
+## Further triggers
+
+The first fix of SEC23 added one without a fault, which a second independent model tester found: a new subject closed a paused player's connection, and opened none. That is fixed.
+
+One remains, by reading. A child relay is not sent the latest events that its parent has evicted, because it takes the age of its first frame for that of the parent's ring.
+A relay that subscribes during a still picture therefore lacks them if the match ends without the publisher's repeats. `TestKnownBugWA330ChildRelayLacksTheEvictedEvents` shows it.

@@ -47,6 +47,7 @@ type Frame struct {
 	HoleCount int64
 	// RepeatedSequence is protocol.TimedEvent.PreviousSequence in an event frame.
 	RepeatedSequence uint32
+	eventKey         string
 }
 
 func newFrame(now time.Duration, source *protocol.Frame, config *protocol.StreamConfig, baseSize float64) *Frame {

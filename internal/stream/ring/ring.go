@@ -37,6 +37,8 @@ type Snapshot struct {
 	// Track is the video. The statistics describe it alone, except for AudioByteRate.
 	Track
 	Audio, Events Track
+	// LatestEvents has the latest event frame of each key in the epoch of Newest, in FrameID order, even if it was evicted.
+	LatestEvents []*Frame
 	// AudioByteRate is the audio's recent mean in message bytes per second.
 	AudioByteRate float64
 	// Newest is the last frame appended to any track, even if it was evicted.
@@ -136,7 +138,7 @@ func (r *Ring) Append(now time.Duration, source *protocol.Frame) bool {
 	frame := newFrame(now, source, r.config, r.baseSize)
 	if source.Epoch != next.Newest.Epoch {
 		r.statistics.startEpoch(&next, frame)
-		next.AudioByteRate = r.audioStatistics.startEpoch(r.config)
+		next.AudioByteRate, next.LatestEvents = r.audioStatistics.startEpoch(r.config), nil
 	} else if source.Sequence != next.Newest.Sequence+1 {
 		next.HoleCount++
 	}
@@ -147,7 +149,8 @@ func (r *Ring) Append(now time.Duration, source *protocol.Frame) bool {
 		track, next.AudioByteRate = &next.Audio, r.audioStatistics.addFrame(frame)
 	case protocol.EventFrame:
 		event, _ := protocol.ParseEvent(source) // protocol.ParseChunk has validated it
-		track, frame.RepeatedSequence = &next.Events, event.PreviousSequence
+		track, frame.RepeatedSequence, frame.eventKey = &next.Events, event.PreviousSequence, event.Key
+		next.LatestEvents = replaceLatestEvent(next.LatestEvents, frame)
 	default:
 		r.recordVideoFrame(&next, frame, len(source.Payload))
 	}
@@ -157,6 +160,12 @@ func (r *Ring) Append(now time.Duration, source *protocol.Frame) bool {
 	track.Frames = slices.Concat(track.Frames, []*Frame{frame})
 	r.snapshot.Store(&next)
 	return true
+}
+
+// replaceLatestEvent returns a new slice of at most protocol.MaxEventKeyCount frames, which ends with frame.
+func replaceLatestEvent(latest []*Frame, frame *Frame) []*Frame {
+	others := slices.DeleteFunc(slices.Clone(latest), func(other *Frame) bool { return other.eventKey == frame.eventKey })
+	return append(others[max(len(others)+1-protocol.MaxEventKeyCount, 0):], frame)
 }
 
 func (r *Ring) recordVideoFrame(next *Snapshot, frame *Frame, payloadSize int) {

@@ -16,12 +16,18 @@ type eventSelector struct {
 	isEnabled    bool
 }
 
-// selectEventFrame advances to the next event frame that the subscriber lacks, and returns it if it
+// selectEventFrame takes the next event frame that the subscriber lacks, if it
 // precedes video and audio. Those are the next frames of their tracks, or nil.
 func (s *Subscriber) selectEventFrame(snapshot *ring.Snapshot, video, audio *ring.Frame) *ring.Frame {
 	e := &s.events
 	if snapshot.Events.EndIndex() == 0 || !e.isEnabled {
 		return nil
+	}
+	if frame := s.findEvictedEvent(snapshot); frame != nil {
+		if s.isEventAfter(frame, video) || s.isEventAfter(frame, audio) {
+			return nil
+		}
+		return frame
 	}
 	if e.index < snapshot.Events.FirstIndex {
 		e.index, e.completeFrom = snapshot.Events.FirstIndex, protocol.FrameID{}
@@ -37,10 +43,32 @@ func (s *Subscriber) selectEventFrame(snapshot *ring.Snapshot, video, audio *rin
 		case s.isEventAfter(frame, video) || s.isEventAfter(frame, audio):
 			return nil
 		case s.relay || frame.RepeatedSequence < e.completeFrom.Sequence:
+			e.index++
 			return frame
 		}
 	}
 	return nil
+}
+
+// findEvictedEvent returns the next latest event of a key that was evicted before a viewer got it, or nil. The match may
+// end without another repeat. A child relay gets none, because it takes the age of its first frame for that of the ring.
+func (s *Subscriber) findEvictedEvent(snapshot *ring.Snapshot) *ring.Frame {
+	events := &snapshot.Events
+	if s.relay || s.events.index >= events.FirstIndex {
+		return nil
+	}
+	for _, frame := range snapshot.LatestEvents {
+		if s.isNew(frame) && (len(events.Frames) == 0 || frame.Compare(events.Frames[0].FrameID) < 0) {
+			return frame
+		}
+	}
+	return nil
+}
+
+// hasPassedEvents reports whether the subscriber lacks no event frame of snapshot.
+func (s *Subscriber) hasPassedEvents(snapshot *ring.Snapshot) bool {
+	return snapshot.Events.EndIndex() == 0 || !s.events.isEnabled ||
+		hasPassed(s.events.index, &snapshot.Events) && s.findEvictedEvent(snapshot) == nil
 }
 
 // isEventAfter reports whether event must wait until other, which may be nil, is sent or dropped.

@@ -10,12 +10,15 @@ import (
 
 // appendEvent appends a new event, or with a previousSequence a repeat of the event in that frame.
 func (f *fixture) appendEvent(previousSequence uint32) {
+	f.appendTimedEvent(protocol.TimedEvent{Key: "score", PreviousSequence: previousSequence})
+}
+
+func (f *fixture) appendTimedEvent(event protocol.TimedEvent) {
 	header := protocol.FrameHeader{
 		FrameID: protocol.FrameID{Epoch: f.last.Epoch, Sequence: f.last.GetNewest().Sequence + 1},
 		Kind:    protocol.EventFrame, Timestamp: f.last.Timestamp.Duration(), CaptureTime: f.now,
 	}
-	event := protocol.TimedEvent{Key: "score", PreviousSequence: previousSequence}
-	event.ID.Sequence = cmp.Or(previousSequence, header.Sequence)
+	event.ID.Sequence = cmp.Or(event.PreviousSequence, header.Sequence)
 	f.ring.Append(f.now, &protocol.Frame{FrameHeader: header, Payload: event.EncodePayload(header.Timestamp)})
 	f.last.Advance(&header)
 }

@@ -188,7 +188,6 @@ func (s *Subscriber) Next(now time.Duration, snapshot *ring.Snapshot) (send Send
 	}
 	audio := s.selectAudioFrame(now, snapshot, frame)
 	if event := s.selectEventFrame(snapshot, frame, audio); event != nil {
-		s.events.index++
 		send = s.sendChunk(now, event, 0)
 		send.NeedsDeadline = false
 		return send, true
@@ -234,7 +233,7 @@ func (s *Subscriber) WakeTime() time.Duration { return min(s.wakeTime, s.audio.w
 // acknowledgements promptly.
 func (s *Subscriber) IsCaughtUp(snapshot *ring.Snapshot) bool {
 	return s.hasPassedVideo(snapshot) && (!s.audio.isEnabled || hasPassed(s.audio.index, &snapshot.Audio)) &&
-		(snapshot.Events.EndIndex() == 0 || !s.events.isEnabled || hasPassed(s.events.index, &snapshot.Events))
+		s.hasPassedEvents(snapshot)
 }
 
 func (s *Subscriber) hasPassedVideo(snapshot *ring.Snapshot) bool {
