@@ -11,3 +11,9 @@
 **Rejected.** Skipping captures until the sound has caught up does not protect a picture that is inside its encoder.
 
 **Cost.** An encoder that stops delays the other track once, by the timeout.
+
+## Failure of the first fix
+
+A second independent model tester called `finish()` right after a task of 5 s. The recording had 7.0 s of video and 2.0 s of sound, without an error.
+The encoder stopped while the worklet's blocks still waited in its port. `finish()` now closes the worklet, whose answer follows those blocks.
+It waits for at most 750 ms of an unblocked thread, because a closed context does not answer. `audio-encoder.test.js` runs the real worklet with a delayed port.

@@ -1,7 +1,9 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
+import { startAudioCapture } from '../static/lib/audio-capture.js';
 import { PacketEncoder } from '../static/lib/audio-encoder.js';
 import { MILLISECOND, SECOND } from '../static/lib/protocol.js';
+import { installFakeClock } from './fake-clock.js';
 
 globalThis.AudioData = class {
   constructor(fields) { Object.assign(this, fields); }
@@ -14,6 +16,7 @@ class MockEncoder extends EventTarget {
   samples = [];
   constructor(callbacks) { Object.assign(super(), callbacks); }
   configure() {}
+  async flush() {}
   close() {}
   encode({ data, numberOfFrames }) {
     if (MockEncoder.isBroken) throw new Error('no memory');
@@ -24,6 +27,12 @@ class MockEncoder extends EventTarget {
   }
 }
 globalThis.AudioEncoder = MockEncoder;
+
+/** The class that capture-worklet.js registers, and the port of its next instance. */
+let Processor;
+let processorPort;
+globalThis.registerProcessor = (_name, processorClass) => { Processor = processorClass; };
+globalThis.AudioWorkletProcessor = class { port = processorPort; };
 
 function startEncoder(state) {
   const result = { capture: { context: { sampleRate: 48_000, state } }, frames: [], problems: [] };
@@ -67,4 +76,66 @@ test('an encoder that keeps failing is reported once', () => {
   MockEncoder.isBroken = true;
   captureBlocks(0, 10, 1);
   assert.deepEqual(problems, ['AudioEncoder failed 5 times in a row: no memory']);
+});
+
+for (const [change, expectedProblem] of [[{ readyState: 'ended' }, 'the MediaStreamTrack has ended'], [{ muted: true }, 'the MediaStreamTrack is muted']]) {
+  test(`it is reported that ${expectedProblem}`, async (t) => {
+    const { capture, track } = await startTrackCapture(t);
+    const problems = [];
+    const encoder = new PacketEncoder(capture, 48, { handleProblem: (reason) => problems.push(reason) });
+    encoder.advanceTime(0, 0);
+    Object.assign(track, change);
+    encoder.advanceTime(SECOND, 0);
+    assert.deepEqual(problems, [expectedProblem]);
+  });
+}
+
+/** Captures a track with the real worklet. The messages of both directions wait until `deliverMessages`, as during a long task. */
+async function startTrackCapture(t) {
+  const clock = installFakeClock(t);
+  const messages = [];
+  const createPort = (getPeer) => ({ postMessage: (data) => messages.push({ getPeer, data: structuredClone(data) }) });
+  const ports = { node: createPort(() => ports.processor), processor: createPort(() => ports.node) };
+  const context = Object.assign(new EventTarget(), {
+    state: 'running', sampleRate: 48_000, baseLatency: 0, currentTime: 0, audioWorklet: { addModule: () => import('../static/lib/capture-worklet.js') },
+    createMediaStreamSource: () => ({ context, connect() {} }),
+  });
+  Object.assign(globalThis, {
+    document: new EventTarget(), addEventListener() {}, MediaStream: Object, MediaStreamTrack: class { kind = 'audio'; },
+    AudioContext: function createContext() { return context; },
+    AudioWorkletNode: class { port = ports.node; },
+  });
+  processorPort = ports.processor;
+  const track = new MediaStreamTrack();
+  const capture = await startAudioCapture(track, new AbortController().signal);
+  const processor = new Processor();
+  const renderSeconds = async (seconds) => {
+    for (globalThis.currentFrame = 0; globalThis.currentFrame < seconds * 48_000; globalThis.currentFrame += 128) processor.process([[new Float32Array(128)]]);
+    await clock.advanceTime(seconds * 1000);
+    context.currentTime = seconds;
+  };
+  const deliverMessages = () => {
+    for (const { getPeer, data } of messages) getPeer().onmessage({ data });
+  };
+  return { ...clock, capture, track, renderSeconds, deliverMessages };
+}
+
+test('finish encodes the sound that waits in the port after a long task', async (t) => {
+  const { capture, renderSeconds, deliverMessages } = await startTrackCapture(t);
+  let packetCount = 0;
+  MockEncoder.isBroken = false;
+  const encoder = new PacketEncoder(capture, 48, { handleFrame: () => packetCount++, handleProblem: assert.fail });
+  encoder.advanceTime(0, 0);
+  await renderSeconds(5);
+  const finished = encoder.finish();
+  deliverMessages();
+  await finished;
+  assert.equal(packetCount, 248); // of 234 whole blocks, less the packet that precedes timestamp 0
+});
+
+test('finish does not wait long for a worklet that does not answer', async (t) => {
+  const { capture, waitUntil } = await startTrackCapture(t);
+  let hasFinished = false;
+  void capture.finish().then(() => { hasFinished = true; });
+  await waitUntil(() => hasFinished, 1000);
 });

@@ -1,6 +1,7 @@
 import { AudioClock } from './audio-clock.js';
 import { resumeOnGesture } from './autoplay.js';
 import { readClock } from './clock.js';
+import { sleep } from './driver.js';
 import { SECOND, TuvaloError } from './protocol.js';
 import { getWorkletURL } from './support.js';
 
@@ -9,8 +10,14 @@ import { getWorkletURL } from './support.js';
  *
  * @typedef {object} AudioCapture
  * @property {BaseAudioContext} context
+ * @property {MediaStreamTrack} [track] The source, unless that is a node.
+ * @property {() => Promise<void>} finish Ends the capture, and resolves once `handleBlock` has had the blocks that were rendered.
  * @property {(channels: import('./audio-clock.js').Channels, capturedAt: number) => void} handleBlock Set by the owner.
  */
+
+/** The worklet of a closed context does not answer. The timeout is counted in checks, so that a blocked thread counts as one. */
+const FINISH_CHECK_INTERVAL = SECOND / 4;
+const FINISH_CHECK_COUNT = 3;
 
 /** @param {AudioSource} source @param {AbortSignal} signal @returns {AudioNode} */
 function createSourceNode(source, signal) {
@@ -38,13 +45,24 @@ export async function startAudioCapture(source, signal) {
   });
   signal.throwIfAborted();
   const node = new AudioWorkletNode(context, 'tuvalo-capture', { numberOfOutputs: 0, channelCount: 2, channelCountMode: 'explicit' });
+  let handleClose = () => {};
+  const closed = new Promise((resolve) => { handleClose = () => resolve(undefined); });
   /** @type {AudioCapture} */
-  const capture = { context, handleBlock() {} };
+  const capture = {
+    context,
+    track: sourceNode === source ? undefined : /** @type {MediaStreamTrack} */ (source),
+    handleBlock() {},
+    async finish() {
+      node.port.postMessage('close');
+      for (let checkCount = 0; checkCount < FINISH_CHECK_COUNT; checkCount++) await Promise.race([closed, sleep(FINISH_CHECK_INTERVAL)]);
+    },
+  };
   // A track's samples wait for about one buffer of their producer and one of this context.
   const inputDelay = sourceNode === source ? 0 : 2 * /** @type {AudioContext} */ (context).baseLatency * SECOND;
   let clock = new AudioClock();
   context.addEventListener('statechange', () => { clock = new AudioClock(); }, { signal });
-  node.port.onmessage = ({ data: { channels, startIndex } }) => {
+  node.port.onmessage = ({ data: { channels, startIndex, isClosed } }) => {
+    if (isClosed) return handleClose();
     const origin = clock.estimateOrigin(readClock(), context.currentTime);
     capture.handleBlock(channels, origin + startIndex * SECOND / context.sampleRate - inputDelay);
   };

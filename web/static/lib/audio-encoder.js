@@ -44,7 +44,7 @@ export class PacketEncoder {
   /** @type {import('./protocol.js').AudioConfig} */
   track;
 
-  #context;
+  #capture;
   #handler;
   /** @type {CodecSupervisor<AudioEncoder>} */
   #encoder;
@@ -62,7 +62,7 @@ export class PacketEncoder {
     const { sampleRate } = capture.context;
     this.config = { codec: 'opus', sampleRate, numberOfChannels: CHANNEL_COUNT, bitrate: bitrateKbps * 1000, opus: { frameDuration: PACKET_DURATION } };
     this.track = { codec: 'opus', sample_rate: OPUS_SAMPLE_RATE, channel_count: CHANNEL_COUNT, bitrate_kbps: bitrateKbps };
-    this.#context = capture.context;
+    this.#capture = capture;
     this.#handler = handler;
     this.#aligner = new SampleAligner(sampleRate);
     this.#encoder = new CodecSupervisor('AudioEncoder', {
@@ -91,7 +91,10 @@ export class PacketEncoder {
 
   #describeProblem() {
     if (this.#isDropping) return 'the sound is too far behind the pictures';
-    return this.#context.state === 'running' ? '' : `the AudioContext is ${this.#context.state}`;
+    const { context, track } = this.#capture;
+    if (track?.readyState === 'ended') return 'the MediaStreamTrack has ended';
+    if (track?.muted) return 'the MediaStreamTrack is muted';
+    return context.state === 'running' ? '' : `the AudioContext is ${context.state}`;
   }
 
   /** Call it with each captured picture. @param {number} now @param {number} startedAt is the local time of timestamp 0. */
@@ -100,15 +103,16 @@ export class PacketEncoder {
     if (this.#isStopped) return;
     this.#reportProblem(this.#describeProblem());
     // Players of HLS and MP4 wait for every track.
-    if (this.#context.state === 'running') return;
+    if (this.#capture.context.state === 'running') return;
     const endIndex = Math.round(this.#getIndex(now - SILENCE_DELAY));
     if (endIndex <= this.#aligner.endIndex) return;
     this.#fillGap(this.#aligner.endIndex, endIndex);
     this.#aligner.endIndex = endIndex;
   }
 
-  /** Takes no more sound, and resolves when every packet has been output or the encoder has failed. */
+  /** Encodes the sound that was rendered so far, and resolves when every packet has been output or the encoder has failed. */
   async finish() {
+    await this.#capture.finish(); // after a long task, its blocks wait in the port
     this.#isStopped = true;
     await this.#encoder.flush();
   }

@@ -14,7 +14,10 @@ scope.registerProcessor('tuvalo-capture', class extends scope.AudioWorkletProces
 
   constructor() {
     super();
-    this.port.onmessage = () => { this.#isOpen = false; };
+    this.port.onmessage = () => {
+      this.#isOpen = false;
+      this.port.postMessage({ isClosed: true }); // it follows every earlier block
+    };
   }
 
   /** An input without an active source has no channels. @param {Float32Array[][]} inputs */
