@@ -117,7 +117,10 @@ func (r refresher) run(ctx context.Context, token string, refresh func(triggered
 }
 
 // tokenAccess holds the claims that a relay reads only when a connection opens.
-type tokenAccess struct{ subject, scopes string }
+type tokenAccess struct {
+	isJWT           bool
+	subject, scopes string
+}
 
 // parseAccess returns the zero value unless token is a JWT.
 func parseAccess(token string) tokenAccess {
@@ -128,7 +131,7 @@ func parseAccess(token string) tokenAccess {
 	if _, _, err := jwt.NewParser().ParseUnverified(token, &claims); err != nil {
 		return tokenAccess{}
 	}
-	return tokenAccess{subject: claims.Subject, scopes: strings.Join(slices.Sorted(strings.FieldsSeq(claims.Scope)), " ")}
+	return tokenAccess{isJWT: true, subject: claims.Subject, scopes: strings.Join(slices.Sorted(strings.FieldsSeq(claims.Scope)), " ")}
 }
 
 func getRefreshInterval(token string) time.Duration {

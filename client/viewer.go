@@ -273,9 +273,17 @@ func (h *viewerHandler) renewToken(c *Client, match string) {
 	}
 }
 
+// setToken ignores a token that is no JWT after one that is, as it would an error of the token source.
 func (h *viewerHandler) setToken(token string) {
-	previous := h.token.Swap(&token)
-	hasNewAccess := previous != nil && parseAccess(*previous) != parseAccess(token)
+	access, hasNewAccess := parseAccess(token), false
+	if previous := h.token.Load(); previous != nil {
+		previousAccess := parseAccess(*previous)
+		if previousAccess.isJWT && !access.isJWT {
+			return
+		}
+		hasNewAccess = access != previousAccess
+	}
+	h.token.Store(&token)
 	h.driver.Do(func(now time.Duration) {
 		h.session.SetToken(token)
 		if hasNewAccess {

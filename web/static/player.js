@@ -39,8 +39,10 @@ export class TuvaloPlayer extends PlayerAttributes {
 
   /** @type {TokenSource | undefined} */
   #token;
-  /** That of the latest worker. @type {PlayerToken | undefined} */
-  #workerToken;
+  #workerToken = new PlayerToken(this, {
+    requestRenewal: () => this.#worker?.postMessage({ type: 'renewToken' }),
+    restartPlayback: () => this.#reloadAtPosition(),
+  });
   /** A token function has had its second call since a token was last accepted. */
   #hasRetriedToken = false;
   #collector = new StatisticsCollector();
@@ -48,6 +50,8 @@ export class TuvaloPlayer extends PlayerAttributes {
   #worker;
   /** The latest seek since `load`. @type {number | undefined} */
   #seekTimestamp;
+  /** Counts the seeks since `load`. Pictures and events carry the index of their seek. */
+  #seekIndex = 0;
   #isSeeking = false;
   /** A worker that failed had passed lost frames, which the one that continues its replay must report. */
   #hasPassedLoss = false;
@@ -89,7 +93,7 @@ export class TuvaloPlayer extends PlayerAttributes {
 
   set token(source) {
     this.#token = source;
-    this.#applyTokenSource();
+    this.#workerToken.applySource();
   }
 
   /** True at first, because a browser plays no sound before the first click or key. */
@@ -159,9 +163,10 @@ export class TuvaloPlayer extends PlayerAttributes {
     // The microtask runs after a load that is already scheduled.
     queueMicrotask(() => {
       this.#seekTimestamp = Math.round(Math.max(seconds, 0) * SECOND);
+      this.#seekIndex++;
       this.#isSeeking = true;
       this.#hasPassedLoss = hasPassedLoss;
-      this.#worker?.postMessage({ type: 'seek', timestamp: this.#seekTimestamp, hasPassedLoss });
+      this.#worker?.postMessage({ type: 'seek', timestamp: this.#seekTimestamp, seekIndex: this.#seekIndex, hasPassedLoss });
       this.#updateView();
       this.#emitEvent('seek', { seconds: this.#seekTimestamp / SECOND });
     });
@@ -180,6 +185,7 @@ export class TuvaloPlayer extends PlayerAttributes {
       this.#collector = new StatisticsCollector();
       this.#currentTime = 0;
       this.#seekTimestamp = undefined;
+      this.#seekIndex = 0;
       this.#isSeeking = this.#hasPassedLoss = false;
       this.statistics = this.#error = undefined;
       try {
@@ -212,7 +218,7 @@ export class TuvaloPlayer extends PlayerAttributes {
     if (name === 'replay') this.#isReplayOverridden = false;
     if (name === 'match' && oldValue !== newValue && this.#isReplayOverridden) this.#toggleReplay();
     if (CONTROL_ATTRIBUTES.includes(name)) this.#sendControls();
-    else if (name === 'token') this.#applyTokenSource();
+    else if (name === 'token') this.#workerToken.applySource();
     else if (oldValue !== newValue) this.load();
   }
 
@@ -242,30 +248,11 @@ export class TuvaloPlayer extends PlayerAttributes {
     });
   }
 
-  #getTokenSource() {
-    return this.#token ?? this.getAttribute('token') ?? '';
-  }
-
-  #applyTokenSource() {
-    if (!this.#retryWithNewToken(this.#error)) this.#workerToken?.handleSourceChange();
-  }
-
-  /** Reloads and returns true if `error` refuses a token that the page has since replaced. @param {TuvaloError | undefined} error */
-  #retryWithNewToken(error) {
-    const hasNewToken = isTokenError(error) && this.#getTokenSource() !== this.#workerToken?.usedSource;
-    if (hasNewToken) this.#reloadAtPosition();
-    return hasNewToken;
-  }
-
   #startWorker() {
     requireWebCodecs('VideoDecoder');
     const options = readSourceOptions(this);
-    const worker = this.#worker = createWorker('player');
-    this.#workerToken = new PlayerToken(options, {
-      getSource: () => this.#getTokenSource(),
-      requestRenewal: () => worker.postMessage({ type: 'renewToken' }),
-      restartPlayback: () => worker === this.#worker && this.#reloadAtPosition(),
-    });
+    this.#worker = createWorker('player');
+    this.#workerToken.reset();
     this.#worker.onmessage = (event) => this.#handleWorkerMessage(event);
     this.#worker.onerror = ({ message }) => this.#finish(createWorkerError(message));
     this.#worker.postMessage({ type: 'start', options });
@@ -325,9 +312,9 @@ export class TuvaloPlayer extends PlayerAttributes {
 
   /**
    * @param {{picture: VideoFrame, epoch: number, sequence: number, kind: number,
-   *   display?: import('./lib/protocol.js').Display, capturedAt: number, seekTimestamp?: number}} message
+   *   display?: import('./lib/protocol.js').Display, capturedAt: number, seekIndex: number}} message
    */
-  #presentPicture({ picture, epoch, sequence, kind, display, capturedAt, seekTimestamp }) {
+  #presentPicture({ picture, epoch, sequence, kind, display, capturedAt, seekIndex }) {
     const isLive = !this.hasAttribute('replay');
     const age = readClock() - capturedAt;
     if (isLive && age > MAX_FRAME_AGE - DISPLAY_LATENCY) {
@@ -338,21 +325,21 @@ export class TuvaloPlayer extends PlayerAttributes {
     this.#view.drawPicture(picture, display);
     this.#collector.recordPicture(picture, delayMs);
     this.#currentTime = picture.timestamp / SECOND;
-    if (seekTimestamp === this.#seekTimestamp) this.#isSeeking = false;
+    if (seekIndex === this.#seekIndex) this.#isSeeking = false;
     this.#hasRetriedToken = false;
     this.#emitEvent('frame', { picture, epoch, sequence, layer: Math.max(kind - FrameKind.T0, 0), delayMs });
   }
 
-  /** @param {{events: import('./lib/timed-event.js').TimedEvent[], seekTimestamp?: number}} message */
-  #emitTimedEvents({ events, seekTimestamp }) {
-    if (seekTimestamp !== this.#seekTimestamp) return;
+  /** @param {{events: import('./lib/timed-event.js').TimedEvent[], seekIndex: number}} message */
+  #emitTimedEvents({ events, seekIndex }) {
+    if (seekIndex !== this.#seekIndex) return;
     for (const { key, data, time } of events) this.#emitEvent('timedevent', { key, data, seconds: time / SECOND });
   }
 
   /** @param {MessagePort} port */
   async #sendToken(port) {
     try {
-      port.postMessage({ token: await this.#workerToken?.fetchToken() });
+      port.postMessage({ token: await this.#workerToken.fetchToken() });
     } catch (cause) {
       const { code, message } = toTuvaloError(cause);
       port.postMessage({ code, message: TOKEN_ERROR_PREFIX + message });
@@ -362,7 +349,7 @@ export class TuvaloPlayer extends PlayerAttributes {
   /** @param {TuvaloError} [error] */
   #finish(error) {
     this.#stopWorker();
-    if (this.#retryWithNewToken(error)) return;
+    if (isTokenError(error) && this.#workerToken.applySource(error)) return;
     if (isTokenError(error) && error?.code !== 'revoked' && typeof this.#token === 'function' && !this.#hasRetriedToken) {
       this.#hasRetriedToken = true;
       this.#reloadAtPosition();

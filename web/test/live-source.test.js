@@ -4,7 +4,8 @@ import { test } from 'node:test';
 import { TokenRefresher, resolveToken } from '../static/lib/api.js';
 import { LiveSource } from '../static/lib/live-source.js';
 import { describeLiveness, describePlayer } from '../static/lib/messages.js';
-import { FrameKind, encodeMessage, splitFrame } from '../static/lib/protocol.js';
+import { FrameKind, encodeMessage, parseMessage, splitFrame } from '../static/lib/protocol.js';
+import { createDecoderClass } from './codec-mocks.js';
 import { installFakeClock } from './fake-clock.js';
 
 /** Replaces WebSocket, and returns every socket but those of joins. It refuses these, as a proxy without WebSockets does. */
@@ -16,7 +17,10 @@ function installSockets() {
       sockets.push(this);
     }
 
-    send() {}
+    static OPEN = 1;
+    readyState = 1;
+    messages = [];
+    send(bytes) { this.messages.push(parseMessage(bytes)); }
     close() {}
   };
   return sockets;
@@ -124,7 +128,7 @@ test('a slow link is not reported while the match has no new frame', async (t) =
   assert.equal(await receiveHeartbeats(() => 40), 'waiting');
 });
 
-const createToken = (scope) => `a.${Buffer.from(JSON.stringify({ scope })).toString('base64url')}.c`;
+const createToken = (scope, sub) => `a.${Buffer.from(JSON.stringify({ scope, sub })).toString('base64url')}.c`;
 const describeSource = (source) => describePlayer({ ...source.getStatus(), statistics: source.getStatus(), hasAttribute: () => false });
 
 for (const [name, setup, expected] of [
@@ -219,4 +223,78 @@ test('an exception before a frame is decoded ends the playback with an error', a
   for (const message of [{ type: 'Accept' }, { type: 'StreamConfig', epoch: 1, codec: 'vp8' }, chunk]) sockets[0].onmessage({ data: encodeMessage(message).buffer });
   await advanceTime(10);
   assert.deepEqual(errors, ['broken']);
+});
+
+/** Starts a viewer with an accepted connection. `changeToken` assigns a token, and accepts the connection that this dials. */
+async function startTokenViewer(t, setup) {
+  const viewer = await connectViewer(t, {}, setup);
+  const receiveMessage = (message) => viewer.sockets.at(-1).onmessage({ data: encodeMessage(message).buffer });
+  receiveMessage({ type: 'Accept' });
+  const changeToken = async (token) => {
+    const previous = viewer.sockets.at(-1);
+    setup.token = token;
+    await viewer.source.renewToken();
+    viewer.source.setControls({ paused: viewer.source.getStatus().state === 'paused', linkKbps: 0 }); // a page repeats its controls
+    assert.equal(previous.onmessage, null, 'the connection of the previous token is open');
+    assert.notEqual(viewer.sockets.at(-1), previous, 'no connection was dialed at once');
+    viewer.sockets.at(-1).onopen();
+    receiveMessage({ type: 'Accept' });
+    return viewer.sockets.at(-1).messages;
+  };
+  return { ...viewer, receiveMessage, changeToken };
+}
+
+test('other scopes and subjects need neither a coordinator nor a backoff', async (t) => {
+  const { changeToken, advanceTime } = await startTokenViewer(t, { token: createToken('watch'), ticket: { route: 'route' } });
+  const fetchMock = t.mock.method(globalThis, 'fetch', () => Promise.reject(new TypeError('unreachable')));
+  for (let index = 0; index < 20; index++, await advanceTime(100)) {
+    const token = createToken(index % 2 ? 'watch' : 'watch replay', `visitor-${index >> 1}`);
+    assert.equal((await changeToken(token))[0].token, token);
+  }
+  assert.equal(fetchMock.mock.callCount(), 0);
+});
+
+test('a paused viewer keeps a paused connection through changes of its subject', async (t) => {
+  const { changeToken, source } = await startTokenViewer(t, { token: createToken('watch') });
+  source.setControls({ paused: true, linkKbps: 0 });
+  await changeToken(createToken('watch', 'second'));
+  const messages = await changeToken(createToken('watch', 'third'));
+  assert.deepEqual([messages[0].paused, Boolean(messages[0].standby), messages.some(({ type }) => type === 'Resume')], [true, false, false]);
+  source.setControls({ paused: false, linkKbps: 0 });
+  assert.ok(messages.some(({ type }) => type === 'Resume'));
+});
+
+test('a token source that was replaced is called again soon if it fails', async (t) => {
+  const setup = { token: createToken('watch undelayed') };
+  const { source, sockets, advanceTime } = await startTokenViewer(t, setup);
+  source.setControls({ paused: true, linkKbps: 0 }); // so that no ticket request calls the source
+  setup.token = Promise.reject(new Error('HTTP 503'));
+  await assert.rejects(source.renewToken());
+  setup.token = createToken('watch');
+  await advanceTime(1100);
+  assert.equal(sockets[0].onmessage, null);
+});
+
+test('a viewer that loses undelayed is delayed until its next picture', async (t) => {
+  t.after(() => { delete globalThis.VideoDecoder; });
+  globalThis.VideoDecoder = createDecoderClass(({ timestamp }) => ({ timestamp }));
+  const timestamps = [];
+  const output = { countBytes() {}, waitForPage: async () => {}, presentPicture: ({ timestamp }) => timestamps.push(timestamp) };
+  const { changeToken, receiveMessage, advanceTime, source } = await startTokenViewer(t, { token: createToken('watch undelayed'), ticket: { delay_ms: 20_000 }, output });
+  const receiveHeartbeats = async (count) => {
+    for (let index = 0; index < count; index++, await advanceTime(100)) receiveMessage({ type: 'Heartbeat', state: 0, epoch: 1, sequence: 0 });
+  };
+  const receiveKeyframe = async (sequence) => {
+    receiveMessage({ type: 'StreamConfig', epoch: 1, codec: 'vp8' });
+    const frame = { epoch: 1, sequence, reference: 0, kind: FrameKind.KEYFRAME, timestamp: sequence, capture_time: 0, payload: new Uint8Array(1) };
+    for (const chunk of splitFrame(frame)) receiveMessage(chunk);
+    await receiveHeartbeats(2);
+  };
+  await receiveKeyframe(1);
+  await changeToken(createToken('watch'));
+  await receiveHeartbeats(40);
+  const waitState = source.getStatus().state;
+  await receiveKeyframe(2);
+  await receiveHeartbeats(40);
+  assert.deepEqual([waitState, timestamps, source.getStatus().state], ['delayed', [1, 2], 'waiting']);
 });

@@ -26,9 +26,11 @@ async function startPlayer(t, { token = createToken(FIRST_CLAIMS), isReplay = fa
 
 for (const [name, claims, isReplay, expectedWorkerCount] of [
   ['the same access', { scope: 'undelayed watch replay' }, false, 1],
-  ['fewer scopes', { scope: 'watch replay' }, false, 2],
+  ['fewer scopes', { scope: 'watch replay' }, false, 1],
+  ['no undelayed in a replay', { scope: 'watch replay' }, true, 2],
+  ['no watch in a replay', { scope: 'replay undelayed' }, true, 1],
   ['another subject', { sub: 'second' }, false, 1],
-  ['another subject in a replay', { sub: 'second' }, true, 2],
+  ['another subject in a replay', { sub: 'second' }, true, 1],
 ]) {
   const token = createToken({ ...FIRST_CLAIMS, ...claims, exp: 1 });
   test(`an assigned token with ${name} takes effect`, async (t) => {
@@ -97,4 +99,50 @@ test('the down arrow keeps the volume of a muted player', () => {
   const controls = new VolumeControls(player, () => {});
   for (const key of ['m', 'ArrowDown', 'm']) controls.handleKey({ key, preventDefault() {} });
   assert.deepEqual([player.muted, player.volume], [false, 0.4]);
+});
+
+for (const [code, maxCallCount, maxWorkerCount] of [['revoked', 4, 1], ['forbidden', 8, 9]]) {
+  test(`a function that is replaced at each render does not make a ${code} player reload in a loop`, async (t) => {
+    const { player, workers, sendToPage, requestToken, advanceTime } = await startPlayer(t);
+    let callCount = 0;
+    await sendToPage({ type: 'finish', code, message: '' });
+    for (let renderCount = 0; renderCount < 100; renderCount++) {
+      player.token = () => createToken({ ...FIRST_CLAIMS, jti: callCount++ });
+      await advanceTime(100);
+      if (player.state !== 'connecting') continue;
+      await requestToken();
+      await sendToPage({ type: 'finish', code, message: '' });
+    }
+    assert.ok(callCount >= 4 && callCount <= maxCallCount && workers.length <= maxWorkerCount, `${callCount} calls and ${workers.length} workers in 10 s`);
+  });
+}
+
+test('a revoked player calls a new function again if that throws', async (t) => {
+  const { player, sendToPage, waitUntil } = await startPlayer(t);
+  await sendToPage({ type: 'finish', code: 'revoked', message: '' });
+  let callCount = 0;
+  player.token = () => (callCount++ === 0 ? Promise.reject(new Error('HTTP 503')) : createToken({ sub: 'second' }));
+  await waitUntil(() => player.state === 'connecting', 4000);
+  assert.equal(callCount, 2);
+});
+
+test('a renewal that returns a word instead of a JWT fails', async (t) => {
+  const tokens = [createToken(FIRST_CLAIMS), 'Unauthorized', ''];
+  const { sentTokens, requestToken } = await startPlayer(t, { token: () => tokens.shift() });
+  await requestToken();
+  await requestToken();
+  assert.deepEqual(sentTokens.slice(1), [undefined, '']);
+});
+
+test('the events of a seek are not emitted after another seek to the same time', async (t) => {
+  const { player, workers, sendToPage, advanceTime } = await startPlayer(t, { isReplay: true });
+  const scores = [];
+  player.addEventListener('timedevent', ({ detail }) => scores.push(detail.data));
+  player.seek(0);
+  player.seek(0);
+  await advanceTime(10);
+  for (const [index, { seekIndex }] of workers[0].messages.filter(({ type }) => type === 'seek').entries()) {
+    await sendToPage({ type: 'events', seekIndex, events: [{ key: 'score', data: `seek ${index}`, time: 0 }] });
+  }
+  assert.deepEqual(scores, ['seek 1']);
 });

@@ -1,5 +1,7 @@
 import assert from 'node:assert/strict';
+import { Buffer } from 'node:buffer';
 import { test } from 'node:test';
+import { parseClaims } from '../static/lib/api.js';
 import { SECOND } from '../static/lib/protocol.js';
 import { RecordingClient } from '../static/lib/recording.js';
 import { ReplaySource } from '../static/lib/replay-source.js';
@@ -291,4 +293,48 @@ test('a seek finds a picture that is presented after the decode time of the next
     await replay.waitUntil(() => replay.seconds.length > 0);
     assert.equal(replay.seconds[0], seconds);
   }
+});
+
+/** Replays a live match. Each ticket's relay is named after its token's subject, and tokens last for 6 s. */
+function startTokenReplay(t) {
+  const replay = { ...installFakeClock(t), subject: 'first', isCoordinatorDown: false, ticketCount: 0, relayHost: '', error: undefined };
+  t.mock.method(globalThis, 'fetch', async (url, { headers }) => {
+    const { host } = new URL(url);
+    if (host !== 'coordinator') {
+      replay.relayHost = host;
+      return Response.json(createIndex(0));
+    }
+    if (replay.isCoordinatorDown) throw new TypeError('Failed to fetch');
+    replay.ticketCount++;
+    const { sub } = parseClaims(headers.get('Authorization'));
+    return sub === 'removed' ? Response.json({ code: 'revoked' }, { status: 403 }) : Response.json({ incarnation: 'a', urls: [`http://${sub}/`] });
+  });
+  replay.source = new ReplaySource({ coordinators: ['http://coordinator'], match: 'final' }, {
+    fetchToken: async () => `a.${Buffer.from(JSON.stringify({ sub: replay.subject, exp: Date.now() / 1000 + 6 })).toString('base64url')}.c`,
+    finish: (error) => { replay.error = error; },
+  });
+  return replay;
+}
+
+test('a replay renews its token, and its ticket only for another access', async (t) => {
+  const replay = startTokenReplay(t);
+  await replay.advanceTime(10_000);
+  assert.equal(replay.ticketCount, 1);
+  replay.subject = 'second';
+  await replay.waitUntil(() => replay.relayHost === 'second', 5000);
+  replay.subject = 'removed';
+  await replay.waitUntil(() => replay.error, 5000);
+  assert.deepEqual([replay.error.code, replay.ticketCount], ['revoked', 3]);
+});
+
+test('a replay keeps its ticket until a coordinator has one for its new token', async (t) => {
+  const replay = startTokenReplay(t);
+  await replay.waitUntil(() => replay.relayHost === 'first');
+  Object.assign(replay, { subject: 'second', isCoordinatorDown: true });
+  await assert.rejects(replay.source.renewToken());
+  replay.relayHost = '';
+  await replay.advanceTime(2000);
+  assert.deepEqual([replay.relayHost, replay.error], ['first', undefined]);
+  replay.isCoordinatorDown = false;
+  await replay.waitUntil(() => replay.relayHost === 'second', 5000);
 });

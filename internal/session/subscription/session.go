@@ -107,7 +107,11 @@ func (s *Session) SetToken(token string) { s.token = token }
 
 // Resubscribe replaces every connection, so that servers check the current token. Frames continue after the cursor.
 func (s *Session) Resubscribe(now time.Duration) {
+	status := s.Status()
 	s.closeConnections()
+	if status.Connected {
+		s.dial(now, status.Endpoint) // the server has no fault, so this counts in no backoff
+	}
 	s.Tick(now)
 }
 

@@ -61,6 +61,16 @@ export function describeAccess(token) {
   return { subject: String(sub), scopes: String(scope).split(' ').sort().join(' ') };
 }
 
+/** @param {string} token @param {string} otherToken */
+export function hasSameAccess(token, otherToken) {
+  return JSON.stringify(describeAccess(token)) === JSON.stringify(describeAccess(otherToken));
+}
+
+/** Whether `token` bypasses a spectator delay. @param {string} token */
+export function isUndelayed(token) {
+  return describeAccess(token).scopes.split(' ').includes('undelayed');
+}
+
 /**
  * A function that throws, hangs or returns an error page causes a retryable error.
  * @param {TokenSource | undefined} source @param {string} match
@@ -301,33 +311,52 @@ export function getRefreshInterval(token) {
 export class TokenRefresher {
   token = '';
   #fetchToken;
-  #handleSubjectChange;
+  #handleAccessChange;
   #timer = 0;
   #stopped = false;
   #failureCount = 0;
+  /** Counts the replacements of the token source. `#tokenSourceIndex` is the latest one that has given a token. */
+  #sourceIndex = 0;
+  #tokenSourceIndex = 0;
 
-  /** @param {() => Promise<string>} fetchToken @param {() => void} handleSubjectChange follows a token for another subject. */
-  constructor(fetchToken, handleSubjectChange = () => {}) {
+  /**
+   * @param {() => Promise<string>} fetchToken
+   * @param {(previousToken: string) => void} handleAccessChange follows a token with another subject or other scopes.
+   */
+  constructor(fetchToken, handleAccessChange = () => {}) {
     this.#fetchToken = fetchToken;
-    this.#handleSubjectChange = handleSubjectChange;
+    this.#handleAccessChange = handleAccessChange;
   }
 
   /** Gets a token now, and schedules the next refresh. A failure keeps the previous token. */
   async refresh() {
+    const sourceIndex = this.#sourceIndex;
     try {
       const token = await this.#fetchToken();
-      const hasNewSubject = describeAccess(this.token || token).subject !== describeAccess(token).subject;
-      this.token = token;
-      if (hasNewSubject) this.#handleSubjectChange();
-      this.#failureCount = 0;
-      this.#scheduleRefresh(Infinity);
-      return this.token;
+      this.#tokenSourceIndex = Math.max(this.#tokenSourceIndex, sourceIndex);
+      return this.setToken(token);
     } catch (error) {
       // A valid token's remaining lifetime already shortens the interval.
-      const hasExpired = getRemainingLifetime(this.token) < 0;
-      this.#scheduleRefresh(hasExpired ? MIN_REFRESH_INTERVAL_MS * 2 ** this.#failureCount++ : Infinity);
+      this.#scheduleRefresh(getRemainingLifetime(this.token) < 0);
       throw error;
     }
+  }
+
+  /** Like `refresh`, but retries with a short backoff, because the previous token is no longer the page's. */
+  refreshFromNewSource() {
+    this.#sourceIndex++;
+    this.#failureCount = 0;
+    return this.refresh();
+  }
+
+  /** Returns `token`, and schedules its refresh. @param {string} token */
+  setToken(token) {
+    const previousToken = this.token;
+    this.token = token;
+    this.#failureCount = 0;
+    this.#scheduleRefresh(false);
+    if (previousToken && !hasSameAccess(previousToken, token)) this.#handleAccessChange(previousToken);
+    return token;
   }
 
   /**
@@ -347,8 +376,10 @@ export class TokenRefresher {
     });
   }
 
-  /** @param {number} maxDelayMs */
-  #scheduleRefresh(maxDelayMs) {
+  /** @param {boolean} hasExpired says that a refresh has failed after the token's expiry. */
+  #scheduleRefresh(hasExpired) {
+    const isUrgent = hasExpired || this.#tokenSourceIndex < this.#sourceIndex;
+    const maxDelayMs = isUrgent ? MIN_REFRESH_INTERVAL_MS * 2 ** this.#failureCount++ : Infinity;
     clearTimeout(this.#timer);
     if (!this.#stopped) this.#timer = setTimeout(() => this.refresh().catch(() => {}), Math.min(getRefreshInterval(this.token), maxDelayMs));
   }

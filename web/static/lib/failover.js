@@ -238,6 +238,18 @@ export class Failover {
     if (connection === this.current) this.current = undefined;
   }
 
+  /**
+   * Closes every connection, and dials a working relay again. A paused viewer does so too, because its
+   * connection keeps the match on that relay.
+   * @param {number} now @param {boolean} isPaused
+   */
+  replaceConnections(now, isPaused) {
+    const connection = this.current ?? this.spares[0];
+    const isWorking = isPaused ? connection && !connection.awaitsTicket : this.current?.accepted && !this.current.silent;
+    this.closeConnections();
+    if (isWorking) this.#redialRelay(now, connection.endpoint);
+  }
+
   closeConnections() {
     this.closeSpares();
     if (this.current) this.closeConnection(this.current);
@@ -257,7 +269,12 @@ export class Failover {
     if (!current || now < current.frameDeadline) return;
     this.failConnection(now, current, 'the next frame did not arrive before its deadline');
     if (current.silent || this.spares.some((spare) => spare.accepted)) return;
-    const spare = new RelayConnection(this.#transport.dial(current.endpoint), current.endpoint, now);
+    this.#redialRelay(now, current.endpoint);
+  }
+
+  /** Dials a relay that has no fault, which counts in no backoff. @param {number} now @param {Endpoint} endpoint */
+  #redialRelay(now, endpoint) {
+    const spare = new RelayConnection(this.#transport.dial(endpoint), endpoint, now);
     spare.isStandby = false;
     this.spares.push(spare);
   }

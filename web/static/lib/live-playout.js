@@ -99,6 +99,12 @@ export class LivePlayout {
     this.#soundEnd = { timestamp: -Infinity, time: -Infinity };
   }
 
+  /** Gives the next frame a new clock, because its stream has another spectator delay. */
+  restartClock() {
+    this.#epoch = 0;
+    this.#joinedAt = Infinity;
+  }
+
   /** @param {number} now @param {Frame} frame @param {StreamConfig} config */
   addAudioFrame(now, frame, config) {
     const { timestamp } = frame;

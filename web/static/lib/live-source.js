@@ -1,4 +1,4 @@
-import { CoordinatorClient, TokenRefresher, describeAccess, getMatchPath, hasScope } from './api.js';
+import { CoordinatorClient, TokenRefresher, getMatchPath, hasScope, isUndelayed } from './api.js';
 import { readClock } from './clock.js';
 import { Driver } from './driver.js';
 import { SimulatedLink } from './link.js';
@@ -48,6 +48,8 @@ export class LiveSource {
   #isTokenNew = false;
   #ticketError = '';
   #matchDelayMs = 0;
+  /** True from the loss of `undelayed` until the delayed stream has reached the cursor. */
+  #awaitsRelease = false;
   /** Why the match has no video, until the next chunk. @type {'not_found' | 'scheduled' | 'interrupted' | undefined} */
   #waitState;
   /** @type {string | undefined} */
@@ -68,7 +70,7 @@ export class LiveSource {
     this.#options = options;
     this.#output = output;
     this.#coordinators = new CoordinatorClient(options.coordinators);
-    this.#tokens = new TokenRefresher(output.fetchToken, () => this.#driver.run((now) => this.#subscription.resubscribe(now)));
+    this.#tokens = new TokenRefresher(output.fetchToken, (previousToken) => this.#followToken(previousToken));
     this.#playout = new LivePlayout(output, {
       handlePicture: (picture, header) => this.#handlePicture(picture, header),
       requestKeyframe: () => this.#requestKeyframe(),
@@ -101,7 +103,16 @@ export class LiveSource {
   }
 
   renewToken() {
-    return this.#tokens.refresh();
+    return this.#tokens.refreshFromNewSource();
+  }
+
+  /** A relay reads a token only when a connection opens. @param {string} previousToken */
+  #followToken(previousToken) {
+    if (this.#getSpectatorDelayMs() !== this.#getSpectatorDelayMs(previousToken)) {
+      this.#awaitsRelease = this.#getSpectatorDelayMs() > 0;
+      this.#playout.restartClock();
+    }
+    this.#driver.run((now) => this.#subscription.resubscribe(now));
   }
 
   /** @returns {SourceStatus} */
@@ -129,11 +140,11 @@ export class LiveSource {
     if (this.#waitState) return this.#waitState;
     if (now - this.#pictureAt < MAX_PICTURE_GAP) return 'playing';
     if (now - this.#startedAt < MAX_PICTURE_GAP) return 'connecting';
-    return this.#getSpectatorDelayMs() > 0 && this.#pictureAt === -Infinity ? 'delayed' : 'waiting';
+    return this.#getSpectatorDelayMs() > 0 && (this.#pictureAt === -Infinity || this.#awaitsRelease) ? 'delayed' : 'waiting';
   }
 
-  #getSpectatorDelayMs() {
-    return this.#matchDelayMs > 0 && !describeAccess(this.#tokens.token).scopes.split(' ').includes('undelayed') ? this.#matchDelayMs : 0;
+  #getSpectatorDelayMs(token = this.#tokens.token) {
+    return isUndelayed(token) ? 0 : this.#matchDelayMs;
   }
 
   /** @param {number} now */
@@ -230,6 +241,7 @@ export class LiveSource {
       else this.#playout.addAudioFrame(readClock(), frame, config);
       return;
     }
+    this.#awaitsRelease = false;
     const queueFrame = frame && this.#playout.scheduleVideoFrame(readClock(), frame, config, this.#subscription.level !== 'full');
     this.#decodeQueue = this.#decodeQueue.then(async () => {
       await this.#output.waitForPage();

@@ -1,55 +1,89 @@
-import { describeAccess, resolveToken } from './api.js';
+import { describeAccess, isUndelayed, parseClaims, resolveToken } from './api.js';
+import { isTokenError } from './messages.js';
+import { TuvaloError } from './protocol.js';
 
 /** @import {TokenSource} from './api.js' */
 
 /** A framework may assign a new token function at each render. */
 const MIN_RENEWAL_INTERVAL_MS = 3000;
 
-/** Supplies the tokens of one playback, which lasts only as long as they grant the same access. */
+/** Supplies a player's workers with tokens, and applies a source that the page has replaced. */
 export class PlayerToken {
-  /** Where the latest token came from. Undefined until the worker asks for one. @type {TokenSource | undefined} */
-  usedSource;
-
-  #options;
+  #player;
   #handler;
+  /** Where the latest token came from. Undefined until the worker asks for one. @type {TokenSource | undefined} */
+  #usedSource;
   #requestCount = 0;
-  /** @type {{token: string, requestIndex: number} | undefined} */
+  /** That of the latest worker. @type {{token: string, requestIndex: number} | undefined} */
   #latest;
-  #renewedAtMs = -Infinity;
-  #renewalTimer = 0;
+  /** When a replaced function was last applied. */
+  #appliedAtMs = -Infinity;
+  #applyTimer = 0;
 
   /**
-   * @param {{match: string, replay: boolean}} options
-   * @param {{getSource: () => TokenSource, requestRenewal: () => void, restartPlayback: () => void}} handler
-   *   `requestRenewal` makes the worker ask for a token.
+   * @param {Pick<import('../player.js').TuvaloPlayer, 'token' | 'match' | 'error' | 'getAttribute' | 'hasAttribute'>} player
+   * @param {{requestRenewal: () => void, restartPlayback: () => void}} handler `requestRenewal` makes the worker ask for a token.
    */
-  constructor(options, handler) {
-    this.#options = options;
+  constructor(player, handler) {
+    this.#player = player;
     this.#handler = handler;
   }
 
-  /** Call it when the page assigns a token. */
-  handleSourceChange() {
-    const source = this.#handler.getSource();
-    clearTimeout(this.#renewalTimer);
-    if (this.usedSource === undefined || source === this.usedSource) return;
-    const delayMs = typeof source === 'function' ? this.#renewedAtMs + MIN_RENEWAL_INTERVAL_MS - performance.now() : 0;
-    this.#renewalTimer = setTimeout(() => {
-      this.#renewedAtMs = performance.now();
-      this.#handler.requestRenewal();
-    }, Math.max(delayMs, 0));
+  /** Call it for each new worker. */
+  reset() {
+    this.#usedSource = this.#latest = undefined;
+  }
+
+  /** Applies a replaced source, now or after the interval. Returns whether that has restarted a playback that `error` had stopped. */
+  applySource(error = this.#player.error) {
+    const source = this.#getSource();
+    clearTimeout(this.#applyTimer);
+    if (this.#usedSource === undefined || source === this.#usedSource) return false;
+    if (typeof source === 'function') {
+      const delayMs = this.#appliedAtMs + MIN_RENEWAL_INTERVAL_MS - performance.now();
+      if (delayMs > 0) {
+        this.#applyTimer = setTimeout(() => this.applySource(), delayMs);
+        return false;
+      }
+      this.#appliedAtMs = performance.now();
+    }
+    const isRefused = isTokenError(error) && error?.code !== 'revoked';
+    if (isRefused) this.#handler.restartPlayback();
+    else if (error?.code === 'revoked') void this.#restartForNewSubject(error);
+    else this.#handler.requestRenewal();
+    return isRefused;
   }
 
   /** A slow call of the source does not replace the token of a later one. */
   async fetchToken() {
     const requestIndex = this.#requestCount++;
-    const token = await resolveToken(this.usedSource = this.#handler.getSource(), this.#options.match);
+    const token = await this.#resolveSource();
     const previous = this.#latest;
     if (previous && previous.requestIndex > requestIndex) return previous.token;
+    const previousToken = previous?.token ?? '';
+    if (token && !parseClaims(token) && parseClaims(previousToken)) throw new TuvaloError('unavailable', 'the renewed token is not a JWT');
     this.#latest = { token, requestIndex };
-    const [before, after] = [previous?.token ?? token, token].map(describeAccess);
-    // Other scopes may select another stream. A live subscription follows a new subject by itself, from its cursor.
-    if (before.scopes !== after.scopes || (this.#options.replay && before.subject !== after.subject)) this.#handler.restartPlayback();
+    // The replay's timeline and position may be beyond the frames that are released.
+    if (this.#player.hasAttribute('replay') && isUndelayed(previousToken) && !isUndelayed(token)) this.#handler.restartPlayback();
     return token;
+  }
+
+  #getSource() {
+    return this.#player.token ?? this.#player.getAttribute('token') ?? '';
+  }
+
+  #resolveSource() {
+    return resolveToken(this.#usedSource = this.#getSource(), this.#player.match ?? '');
+  }
+
+  /** @param {TuvaloError} error is the revocation of the latest token's subject. */
+  async #restartForNewSubject(error) {
+    const token = await this.#resolveSource().catch(() => {
+      if (typeof this.#usedSource === 'function') this.#usedSource = ''; // so that it is called again
+      this.applySource();
+      return '';
+    });
+    const hasNewSubject = parseClaims(token) && describeAccess(token).subject !== describeAccess(this.#latest?.token ?? '').subject;
+    if (hasNewSubject && this.#player.error === error) this.#handler.restartPlayback();
   }
 }

@@ -37,7 +37,7 @@
  * @property {(controls: Controls) => void} setControls
  * @property {() => SourceStatus} getStatus
  * @property {(timestamp: number, hasPassedLoss: boolean) => void} [seek]
- * @property {() => Promise<string>} [renewToken] Replaces the token that the source keeps for later connections.
+ * @property {() => Promise<string>} renewToken Gets a token from a source that the page has replaced.
  * @property {boolean} [hasPassedLoss]
  *
  * @typedef {object} SourceOutput

@@ -20,8 +20,8 @@ const STATUS_INTERVAL_MS = 250;
 let source;
 let byteCount = 0;
 let reportedState = '';
-/** The latest seek. Each picture carries it, so the page knows when the seek is complete. @type {number | undefined} */
-let seekTimestamp;
+/** That of the latest seek. Pictures and events carry it, so the page knows which precede that seek. */
+let seekIndex = 0;
 /** The page's clock has another origin, and `performance.timeOrigin` does not relate the two after a suspend. */
 const pageClock = new ClockEstimator();
 const pictureQueue = new PictureQueue(sendPicture);
@@ -30,7 +30,7 @@ let eventTimeline = new EventTimeline();
 function sendOverdueEvents(hasEnded = false) {
   if (pictureQueue.entries.length > 0) return; // their events are earlier
   const events = eventTimeline.takeOverdue(readClock(), { isLive: source instanceof LiveSource, hasEnded });
-  if (events.length > 0) postMessage({ type: 'events', events, seekTimestamp });
+  if (events.length > 0) postMessage({ type: 'events', events, seekIndex });
 }
 
 /** @param {TimedEvent[]} events */
@@ -47,19 +47,19 @@ function sendStatus() {
   postMessage({ type: 'status', status, byteCount, sentAt: readClock() });
 }
 
-/** @param {{picture: VideoFrame, header: FrameHeader, events: TimedEvent[], seekTimestamp?: number}} entry */
+/** @param {{picture: VideoFrame, header: FrameHeader, events: TimedEvent[], seekIndex: number}} entry */
 function sendPicture(entry) {
   const { picture, events, header: { epoch, sequence, kind, display, capture_time: captureTime } } = entry;
   const sentAt = readClock();
   const capturedAt = pageClock.toServer(sentAt, captureTime);
-  const fields = { epoch, sequence, kind, display, capturedAt, sentAt, events, seekTimestamp: entry.seekTimestamp };
+  const fields = { epoch, sequence, kind, display, capturedAt, sentAt, events, seekIndex: entry.seekIndex };
   postMessage({ type: 'picture', picture, ...fields }, { transfer: [picture] });
 }
 
 /** @param {VideoFrame} picture @param {FrameHeader} header @param {number} [maxWaitMs] */
 function presentPicture(picture, header, maxWaitMs) {
   const events = eventTimeline.takeForPicture(readClock(), picture.timestamp, header.epoch);
-  pictureQueue.addEntry({ picture, header, events, seekTimestamp }, maxWaitMs);
+  pictureQueue.addEntry({ picture, header, events, seekIndex }, maxWaitMs);
   if (source?.getStatus().state !== reportedState) sendStatus();
 }
 
@@ -112,13 +112,13 @@ addEventListener('message', ({ data }) => {
       sendStatus();
       break;
     case 'seek':
-      seekTimestamp = data.timestamp;
+      ({ seekIndex } = data);
       eventTimeline = new EventTimeline();
       for (const entry of pictureQueue.entries) entry.events = [];
       source?.seek?.(data.timestamp, data.hasPassedLoss);
       break;
     case 'renewToken':
-      (source?.renewToken?.() ?? fetchToken()).catch(() => {}); // the previous token stays until the next renewal
+      source?.renewToken().catch(() => {}); // the previous token stays until a retry succeeds
       break;
     case 'ack':
       pageClock.addSample(data.sentAt, data.pageTime, readClock());

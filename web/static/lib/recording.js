@@ -1,6 +1,6 @@
 // Fetches a match's index and segments from relays, and moves to another relay when one fails.
 
-import { CoordinatorClient, getMatchPath, readBody, readJSON } from './api.js';
+import { CoordinatorClient, getMatchPath, hasSameAccess, readBody, readJSON } from './api.js';
 import { SECOND, TuvaloError, toTuvaloError } from './protocol.js';
 
 /**
@@ -33,6 +33,10 @@ export class RecordingClient {
   #relays;
   /** Those of the latest ticket. They are asked again while no new ticket is available. @type {CoordinatorClient | undefined} */
   #previousRelays;
+  /** That of the latest ticket. @type {string | undefined} */
+  #ticketToken;
+  /** The latest call of `followToken`. @type {Promise<void> | undefined} */
+  #ticketRenewal;
 
   /** @param {string[]} coordinators @param {string} match @param {() => Promise<string>} fetchToken */
   constructor(coordinators, match, fetchToken, site = '') {
@@ -40,6 +44,14 @@ export class RecordingClient {
     this.#match = match;
     this.#ticketPath = `${getMatchPath(match)}/replay-ticket${site ? `?${new URLSearchParams({ site })}` : ''}`;
     this.#fetchToken = fetchToken;
+  }
+
+  /** Replaces a ticket for another subject or other scopes than those of `token`. Requests use the old one meanwhile. @param {string} token */
+  followToken(token) {
+    return this.#ticketRenewal = Promise.allSettled([this.#relays, this.#ticketRenewal]).then(async () => {
+      if (this.#ticketToken === undefined || hasSameAccess(this.#ticketToken, token)) return;
+      this.#relays = Promise.resolve(await this.#fetchTicket(token));
+    });
   }
 
   /**
@@ -116,7 +128,7 @@ export class RecordingClient {
    * @param {string} name @param {(response: Response) => Promise<Result>} readResponse @param {AbortSignal} [signal]
    */
   async #sendRequest(name, readResponse, signal) {
-    const ticket = this.#relays ??= this.#fetchTicket().catch((error) => {
+    const ticket = this.#relays ??= this.#fetchToken().then((token) => this.#fetchTicket(token)).catch((error) => {
       if (!this.#previousRelays || !toTuvaloError(error).isRetryable) throw error;
       return this.#previousRelays;
     });
@@ -134,8 +146,8 @@ export class RecordingClient {
     }
   }
 
-  async #fetchTicket() {
-    const token = await this.#fetchToken();
+  /** @param {string} token */
+  async #fetchTicket(token) {
     const ticket = this.#coordinators.fetchJSON('GET', this.#ticketPath, token);
     const { urls, incarnation } = await ticket.catch(async (error) => {
       const hasNoRecording = toTuvaloError(error).code === 'unknown_match';
@@ -145,6 +157,7 @@ export class RecordingClient {
     this.matchState = undefined;
     this.#incarnation ||= incarnation;
     if (incarnation !== this.#incarnation) throw new TuvaloError('unknown_match', 'the ID now belongs to another match');
+    this.#ticketToken = token;
     return new CoordinatorClient(urls, 'relay');
   }
 }

@@ -1,7 +1,9 @@
+import { TokenRefresher } from './api.js';
 import { readClock } from './clock.js';
 import { FrameDecoder } from './decoder.js';
 import { getBackoff, sleep } from './driver.js';
 import { parseFragment } from './fragment.js';
+import { isTokenError } from './messages.js';
 import { MAX_PICTURE_GAP } from './playback-monitor.js';
 import { SECOND, TuvaloError, getPresentationTime, toTuvaloError } from './protocol.js';
 import { RecordingClient } from './recording.js';
@@ -32,6 +34,7 @@ export class ReplaySource {
   #output;
   #waits;
   #recording;
+  #tokens = new TokenRefresher(() => this.#renewTicket());
   #timeline = new ReplayTimeline();
   /** Resolves when the timeline is next extended. @type {Promise<void>} */
   #timelineUpdate;
@@ -64,7 +67,8 @@ export class ReplaySource {
     this.#output = output;
     this.#waits = options.waits;
     this.#playout = new ReplayPlayout(output);
-    this.#recording = new RecordingClient(options.coordinators, options.match, output.fetchToken, options.site);
+    const fetchToken = async () => this.#tokens.setToken(await output.fetchToken());
+    this.#recording = new RecordingClient(options.coordinators, options.match, fetchToken, options.site);
     this.#timelineUpdate = this.#updateTimeline();
     this.#decoder = new FrameDecoder({
       handlePicture: (picture, header) => {
@@ -81,6 +85,20 @@ export class ReplaySource {
   setControls(controls) {
     this.#playout.setControls(controls);
     this.#decoder.setPaused(controls.paused && this.#playout.hasStarted);
+  }
+
+  renewToken() {
+    return this.#tokens.refreshFromNewSource();
+  }
+
+  /** Returns a new token, once the ticket has its access. Only a refusal of that token ends the playback. */
+  async #renewTicket() {
+    const token = await this.#output.fetchToken();
+    await this.#recording.followToken(token).catch((error) => {
+      if (isTokenError(error)) this.#output.finish(error);
+      throw error;
+    });
+    return token;
   }
 
   /** @returns {SourceStatus} */

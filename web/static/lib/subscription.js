@@ -125,15 +125,15 @@ export class Subscription {
 
   /** Replaces every connection, so that relays check the current token. Frames continue after the cursor. @param {number} now */
   resubscribe(now) {
-    this.#failover.closeConnections();
+    this.#failover.replaceConnections(now, this.#paused);
     this.#failover.dialer.tickets.isNeeded ||= !this.#ticket.route; // the first connection was to bring it
     this.tick(now);
   }
 
-  /** A paused subscription gets no frames, keeps no standby and opens no connection. @param {number} now @param {boolean} paused */
+  /** A paused subscription gets no frames, keeps no standby and does not fail over. @param {number} now @param {boolean} paused */
   setPaused(now, paused) {
     const current = this.#failover.current;
-    if (paused) this.#failover.closeSpares();
+    if (paused && !this.#paused) this.#failover.closeSpares();
     if (!paused && this.#paused && current) {
       this.#failover.makeCurrent(now, current, RESUME_TIMEOUT);
       this.#playback = new PlaybackMonitor();
@@ -161,7 +161,7 @@ export class Subscription {
     } else {
       // A slow handshake is the first evidence of a slow link or a busy relay.
       this.#failover.makeCurrent(now, connection, Math.max(HEDGE_DELAY, now - connection.dialedAt));
-      connection.paused = false;
+      connection.paused = this.#paused;
     }
     if (connection.isSubscribed) return;
     this.#transport.send(id, {
