@@ -260,10 +260,25 @@ func locateInternalFiles(directory string) Files {
 	return Files{CertFile: keyPair, KeyFile: keyPair, CAFile: filepath.Join(directory, CAFile)}
 }
 
+// CheckNodeCertificate fails once the node certificate or its authority has expired, because peers then refuse new connections.
+func (s *Security) CheckNodeCertificate() error {
+	if !s.HasCredentials() {
+		return nil
+	}
+	if expiry := s.getNodeCertificateExpiry(); time.Now().After(expiry) {
+		return fmt.Errorf("%s or its authority expired at %v; renew it with 'tuvalo credentials'", nodeKeyPairFile, expiry)
+	}
+	return nil
+}
+
+func (s *Security) getNodeCertificateExpiry() time.Time {
+	node := s.nodeCertificate.get().Leaf.NotAfter
+	return slices.MinFunc([]time.Time{node, *s.authorityExpiry.Load()}, time.Time.Compare)
+}
+
 // CertificateExpiry returns the earliest expiry of the node certificate, its authority and
 // the public certificate. It requires credentials.
 func (s *Security) CertificateExpiry() time.Time {
-	node := s.nodeCertificate.get().Leaf.NotAfter
 	_, public := getValidityPeriod(s.publicCertificate.get())
-	return slices.MinFunc([]time.Time{node, public, *s.authorityExpiry.Load()}, time.Time.Compare)
+	return slices.MinFunc([]time.Time{s.getNodeCertificateExpiry(), public}, time.Time.Compare)
 }

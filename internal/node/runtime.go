@@ -151,10 +151,11 @@ func (rt *Runtime) SetReadiness(check func() error) { rt.readiness.Store(&check)
 
 // CheckReadiness returns why the node cannot take new work, or nil.
 func (rt *Runtime) CheckReadiness() error {
-	if err := rt.checkRoleReadiness(); err != nil || rt.Membership == nil {
-		return err
+	if rt.Membership == nil {
+		return rt.checkRoleReadiness()
 	}
-	return rt.Membership.CheckTokenKeys()
+	// A refusal comes first, because /readyz of --health-listen ignores the role's lack of space.
+	return cmp.Or(rt.Membership.CheckAdmitted(), rt.checkRoleReadiness(), rt.Membership.CheckTokenKeys())
 }
 
 func (rt *Runtime) checkRoleReadiness() error {
@@ -165,7 +166,7 @@ func (rt *Runtime) checkRoleReadiness() error {
 	case check == nil:
 		return errors.New("node is starting")
 	}
-	return (*check)()
+	return cmp.Or(rt.Security.CheckNodeCertificate(), (*check)())
 }
 
 // Run calls runRole, and runs membership and the admin endpoints until it returns.

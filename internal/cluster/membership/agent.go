@@ -92,6 +92,9 @@ type Agent struct {
 	// firstResults receives the result of the first heartbeat to each coordinator.
 	firstResults chan error
 
+	// refusal is the latest answer that forbade a heartbeat, unless a coordinator has accepted one since.
+	refusal atomic.Pointer[error]
+
 	replacementErrors chan error
 	isReplaced        atomic.Bool
 
@@ -280,8 +283,12 @@ func (a *Agent) sendHeartbeat(ctx context.Context, index int, status cluster.Nod
 	a.setMissingKeys(link, reply.MissingTokenKeys)
 	if link.wasDelayed = clock.Now()-sentAt > LateReplyDelay; err != nil {
 		a.detectReplacement(err)
+		if protocol.AsError(err).Code == protocol.CodeForbidden {
+			a.refusal.Store(&err)
+		}
 		return err
 	}
+	a.refusal.Store(nil)
 	a.identities.JoinCluster(reply.Identities)
 	a.identities.JoinInstallation(reply.Installation)
 	a.applyRevocations(revocations, reply.Revocations)
@@ -294,6 +301,15 @@ func (a *Agent) sendHeartbeat(ctx context.Context, index int, status cluster.Nod
 	defer a.mergerMutex.Unlock()
 	a.merger.applyReply(clock.Now(), index, &reply)
 	a.view.Store(a.merger.view)
+	return nil
+}
+
+// CheckAdmitted fails from the time at which a coordinator forbids this node, as under the ID of a removed
+// archive node, until one accepts it. An outage of the coordinators does not change the result.
+func (a *Agent) CheckAdmitted() error {
+	if refusal := a.refusal.Load(); refusal != nil && !a.ReachesCoordinator() {
+		return *refusal
+	}
 	return nil
 }
 
