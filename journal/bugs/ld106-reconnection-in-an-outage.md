@@ -10,4 +10,4 @@
 
 **Cost.** None known.
 
-**What remains.** Nodes do not order their streams among each other. If the encoder has reconnected to another node and that one wins, the closed connection's pictures are refused, and its node logs that.
+**What remains.** [LD321](ld321-closed-stream-on-another-node.md) is the same race between two nodes.
