@@ -11,14 +11,15 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-func TestFenceReturnsThePresentationTimeOfAPictureAfterAPause(t *testing.T) {
+// startWithPictureAfterAPause returns a cluster that holds the live match m, and the presentation time of its last picture.
+func startWithPictureAfterAPause(t *testing.T) (*testCluster, time.Duration) {
 	const frameCount, pause = 5, 6 * time.Second
 	c, config := startCluster(t, Config{}), testConfig
 	config.ReorderDepth = 2
 	writer := c.replicator.Open(c.grantEpoch("m", 0), config, 0, c.sentThrough, replicator.Hooks{
 		OnSaved: func(protocol.Saved) {}, OnRefused: func(error) {}, OnFenced: func() {},
 	})
-	defer writer.Close()
+	t.Cleanup(writer.Close)
 	var expected time.Duration
 	for sequence := uint32(1); sequence <= frameCount; sequence++ {
 		frame := archivetest.NewFrame("m", 1, sequence)
@@ -28,6 +29,11 @@ func TestFenceReturnsThePresentationTimeOfAPictureAfterAPause(t *testing.T) {
 		writer.Append(&frame)
 	}
 	c.waitForSummary(func(summary *record.Summary) bool { return summary.GetEpoch(1).Frames.Contains(frameCount) }, nodeIDs...)
+	return c, expected
+}
+
+func TestFenceReturnsThePresentationTimeOfAPictureAfterAPause(t *testing.T) {
+	c, expected := startWithPictureAfterAPause(t)
 	if last := testenv.Must(c.fenceEpoch("m"))(t); last != protocol.ToMicroseconds(expected) {
 		t.Errorf("the last timestamp is %v; expected %v", last.Duration(), expected)
 	}

@@ -12,4 +12,4 @@
 
 **Rejected.** Later decode times for an input's last pictures do not help if a B-frame before the pause refers to one after it, nor for other publishers.
 
-**What remains.** If that read fails, as with an archive node of release 1.0.0, the grant uses the decode time and logs a warning. A presentation time in the summary would need no read, but changes what the nodes store and compare.
+**What remains.** If that read fails, as with an archive node of release 1.0.0, the grant uses the decode time and logs a warning (`TestKnownBugWA362FenceWithoutSamplesMissesThePresentationTime`). A presentation time in the summary would need no read, but changes what the nodes store and compare.
