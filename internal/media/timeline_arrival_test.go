@@ -73,6 +73,24 @@ func TestFramesDroppedInCongestionKeepAllTimestamps(t *testing.T) {
 	}
 }
 
+func TestLeadingAudioDoesNotConfirmAStepOfTheVideo(t *testing.T) {
+	const audioLead, stepTime, step = 800 * time.Millisecond, 4400 * time.Millisecond, 1600 * time.Millisecond
+	tags := mediatest.ListFLVTags(12 * time.Second)
+	mediatest.SortFLVTags(tags, -audioLead)
+	for index, tag := range tags {
+		if tag.Type == mediatest.FLVVideo && tag.CaptureTime >= stepTime {
+			tags[index].Timestamp += step
+		}
+	}
+	video, audio, _ := readLiveTracks(t, tags, func(index int) time.Duration {
+		if tags[index].Type == mediatest.FLVVideo {
+			return tags[index].CaptureTime + audioLead
+		}
+		return tags[index].CaptureTime
+	})
+	requireCaptureTimes(t, tags, video, audio)
+}
+
 // The option -re of ffmpeg 5.1 sends each frame at the timestamp of the previous one.
 func TestPauseIsKeptIfTheSenderWaitsAfterEachFrame(t *testing.T) {
 	for _, pause := range []time.Duration{1400 * time.Millisecond, 3 * time.Second, 9 * time.Second} {

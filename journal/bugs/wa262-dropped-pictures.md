@@ -11,3 +11,6 @@
 **Cost.** A forward jump of only the video is kept if it is smaller than the latency that the input has gained.
 
 **Rejected.** Keeping every step that the audio has reached, before any other check, would also keep a short spike in a file whose audio is stored ahead.
+
+**Regression.** A second independent model tester found that audio which merely arrived 0.8 s before its video confirmed a step of 1.6 s, which left 8 of 10 streams out of sync.
+The audio now has to advance beyond its earlier lead. `TestLeadingAudioDoesNotConfirmAStepOfTheVideo` failed before that.

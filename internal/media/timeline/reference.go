@@ -29,8 +29,10 @@ func (t *Timeline) findLiveClock(frame *pendingFrame) (clock liveClock, isLive b
 func (t *Timeline) isEarlyPause(frame *pendingFrame, clock liveClock) bool {
 	const maxLead = 1 // a frame that is this far ahead of the clock may just have had a lower latency
 	current := &t.groups[t.current]
+	// Audio that was ahead before the step confirms it only by advancing further.
+	isConfirmed := t.isPauseWithAudio(frame) && frame.Seconds+t.offset+current.audioLead <= t.audio.end+maxAudioOverlap
 	return current.isPlausible() && current.isLong(getMedianInterval(t.groups[:t.current])) &&
-		frame.Seconds+t.offset > max(clock.latest, frame.arrival-t.minLatency)+maxLead && !t.isPauseWithAudio(frame)
+		frame.Seconds+t.offset > max(clock.latest, frame.arrival-t.minLatency)+maxLead && !isConfirmed
 }
 
 // adoptNextArrival reports whether a pause has passed between frame and the next one, as it does if the sender
