@@ -15,3 +15,8 @@
 **Failed attempts.** The first version counted only real time, and predicted only while no step was in doubt. It passed the original case, and failed 10 of the property test's 128 inputs,
 most at 1 or 2 frames per second. The second failed 46 of 1,280, because after a stall the audio arrives in no time. The third failed 4 of 640:
 a keyframe after the pause was queued seconds early, and overtook audio that a stall had delayed. Such a keyframe now waits until the audio is near its decode time, which follows the pause.
+
+**MPEG-TS.** A second independent model tester found the loss in a live MPEG-TS pipe, whose last picture before a pause waited for the next one.
+A picture whose end is known, by stuffing or by its PES length, is now passed on once the audio has advanced by 0.5 s. `TestPauseInALiveTransportStreamCostsNoPicture` failed before that.
+
+**What remains.** A picture without a known end still waits (`TestKnownBugLD105PauseAfterAPictureWithoutAKnownEndLosesPictures`), because passing it on could truncate it.

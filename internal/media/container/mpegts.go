@@ -117,6 +117,9 @@ type transportDemuxer struct {
 	video         pesAssembler
 	audio         *audioAssembler // nil without an audio track
 	syncLossCount int
+	// pauseTicks is the timestamp of the first audio PES packet since the latest video data, if hasPauseTicks.
+	pauseTicks    int
+	hasPauseTicks bool
 
 	// probe is nil once videoPID is chosen.
 	probe    *transportProbe
@@ -222,11 +225,29 @@ func (d *transportDemuxer) routePacket(packet transportPacket) error {
 	}
 	switch {
 	case packet.pid == d.videoPID:
+		d.hasPauseTicks = d.hasPauseTicks && len(packet.payload) == 0
 		return d.video.addPacket(packet)
 	case d.audio != nil && packet.pid == d.audio.pid:
-		return d.routeAudio(packet)
+		if err := d.routeAudio(packet); err != nil || !packet.isStart {
+			return err
+		}
+		return d.finishPausedFrame()
 	}
 	return nil
+}
+
+// finishPausedFrame emits the pending frame if it is whole, and the audio has advanced by maxPauseTicks without
+// video data. That frame would otherwise wait for the next one, and be too late for its audio after a pause.
+func (d *transportDemuxer) finishPausedFrame() error {
+	const maxPauseTicks = transportClockRate / 2
+	if !d.hasPauseTicks {
+		d.pauseTicks, d.hasPauseTicks = d.clock.ticks, true
+	}
+	isWhole := d.video.isInData && d.video.isAtFrameEnd() && d.syncLossCount == d.video.previous.syncLossCount
+	if !isWhole || d.clock.ticks-d.pauseTicks < maxPauseTicks {
+		return nil
+	}
+	return d.video.finishStream()
 }
 
 // addPacket reports whether the probe has reached a limit.
