@@ -9,3 +9,6 @@
 **Test.** `TestStreamReturnsToTheLiveEdgeAfterABacklogThatExceedsItsQueue` failed before the fix, also for a stall after the first keyframe.
 
 **Cost.** A file whose transfer has fallen behind real time catches up as a live source does.
+
+**What remains.** A second independent model tester found that a stream which starts with a backlog beyond its queue is taken for a recording, and keeps that delay
+(`TestKnownBugWA263StartupBacklogBeyondTheQueueDelaysAllFrames`). No fix was attempted.
