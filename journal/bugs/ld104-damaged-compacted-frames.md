@@ -12,4 +12,4 @@ its removal still works on a full disk. This also closes a race in which a reade
 **Tests.** `TestScrubFindsDamageToCompactedFramesAfterACrash` failed without the fix. `TestSummaryNamesExactlyTheReadableFrames` is the seeded property.
 In the tester's script, the node now copies the frames again, and alone serves all 120.
 
-**Cost.** One checkpoint for each compacted segment. A copy that 1.0.0 has already damaged in this way is still found only by a read.
+**Cost.** One checkpoint for each compacted segment. A copy that 1.0.0 has already damaged in this way is still found only by a read, which has an expected failure.

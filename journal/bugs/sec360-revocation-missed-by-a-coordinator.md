@@ -8,6 +8,8 @@
 
 **Fix.** A token with `sub` gets that URL only while the cache is current. A restarted relay takes its first list only through a quorum.
 
+**The first fix failed** where a quorum's read took over 300 ms: each heartbeat abandoned its read, so no relay ever admitted a token with `sub`. A cache that a quorum has confirmed within 1.5 s now supplies the first list, which `TestFirstListOfACurrentCacheNeedsNoRead` checks.
+
 **Cost.** Without a quorum, such tokens replay from relays only, and a relay that restarts refuses them until the quorum returns.
 
 **Tests.** `TestReplayTicketWithoutAQuorumIsStaleAndHasNoSharedURL`, and `TestRevocationSurvivesLateRequestsAndTheLossOfTheQuorum`, which required the list without a quorum and now forbids it. `cut_coordinator_serves_revoked_subject.py` passes.

@@ -10,4 +10,4 @@
 
 **Cost.** Relays of an earlier release report no frozen viewers, so this finding can be absent during an upgrade.
 
-**Not traced.** The tester also saw wrong counts of viewers and ready nodes for moments during faults.
+**Open.** The tester also saw wrong counts for moments during faults. `CountUnprotectedViewers` and `assessFailover` add a paused relay's last heartbeat to that of the relay that took its viewers, which `TestKnownBugWA276ViewersWhoHaveFailedOverCountTwiceAsWithoutAStandby` shows. From reading only: the page counts no `slow` or `stale` node as ready, and `Store.CheckProgress` takes a pause during a commit for a hung disk.

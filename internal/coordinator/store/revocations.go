@@ -110,9 +110,12 @@ func (s *Store) FindRevocationUpdate(ctx context.Context, knownVersion string) *
 	if !s.IsLoaded() {
 		return nil
 	}
+	isCurrent := s.IsCacheCurrent()
 	current, updates := s.getRevocationState()
 	if knownVersion == current.Version {
 		return nil
+	} else if knownVersion == "" && isCurrent { // a read among distant coordinators would outlast the heartbeat
+		return &revocation.Update{List: current.List}
 	}
 	followsKnown := func(update revocation.Update) bool { return knownVersion != "" && update.BaseVersion == knownVersion }
 	if index := slices.IndexFunc(updates, followsKnown); index >= 0 {

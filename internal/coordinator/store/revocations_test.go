@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"context"
 	"errors"
 	"reflect"
 	"testing"
@@ -48,4 +49,18 @@ func TestRelayWithAnyVersionGetsTheCurrentRevocations(t *testing.T) {
 	if err := changeRevocation(first, protocol.Revocation{Subject: "b"}); !errors.Is(err, store.ErrConflict) {
 		t.Errorf("a change of an old version returned %v; expected ErrConflict", err)
 	}
+}
+
+func TestFirstListOfACurrentCacheNeedsNoRead(t *testing.T) {
+	s, _ := storetest.Start(t, 0)
+	expired, cancel := context.WithCancel(t.Context()) // as if each read outlasted its heartbeat
+	cancel()
+	testenv.WaitUntil(t, 30*time.Second, func() error {
+		for range 20 { // an embedded etcd sometimes answers a cancelled request
+			if s.FindRevocationUpdate(expired, "") == nil {
+				return errors.New("a relay without a version gets no list")
+			}
+		}
+		return nil
+	})
 }
