@@ -263,6 +263,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [LD300: the disks of a lost etcd aged its successor's matches](bugs/ld300-returned-etcd-ages-successors-matches.md)
 - [LD301: a rollback of etcd during an outage deleted a played match](bugs/ld301-rollback-cancels-played-schedule.md)
 - [LD302: an adoption expired the recordings of an upgraded cluster at once](bugs/ld302-adoption-expires-old-format.md)
+- [LD321: A closed connection lost the race to its encoder's next one on another node](bugs/ld321-closed-stream-on-another-node.md)
 - [LD362: An origin that was cut from the coordinators kept a sending match interrupted and unsaved](bugs/ld362-cut-origin-keeps-match-interrupted.md)
 - [LD366: An origin that the coordinators had added to a delayed match hid its encoder](bugs/ld366-added-origin-hides-encoder.md)
 
@@ -483,6 +484,8 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [WA373: With a slow clock on one coordinator, a match ends before it starts](bugs/wa373-slow-clock-misdates-the-end.md)
 - [WA374: Coordinators that were cut from the origins and the archive interrupted every match](bugs/wa374-cut-coordinators-interrupt-matches.md)
 - [WA375: A second encoder replaced one that was saving, if the coordinators could not reach its origins](bugs/wa375-takeover-replaces-saving-encoder.md)
+- [WA376: A removed archive node and a node with an expired certificate passed `/readyz`](bugs/wa376-readyz-of-unusable-nodes.md)
+- [WA377: A second seek to the same time left a later score on screen](bugs/wa377-repeated-seek-emits-later-events.md)
 - [WA380: The replay of a finished match could shrink before its decision](bugs/wa380-undecided-replay-has-unsaved-frames.md)
 
 ## Bugs: crashes, hangs and outages
@@ -709,6 +712,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [BP361: nginx 1.22 ignored `Vary: Sec-Fetch-Dest` of a live playlist](bugs/bp361-two-vary-lines.md)
 - [BP362: with a full etcd, uploads were repeated and moved matches could not be deleted](bugs/bp362-full-etcd-with-a-bucket.md)
 - [BP363: Opus with an empty sequence start was left out](bugs/bp363-empty-opus-sequence-start.md)
+- [BP364: A track that ended silenced the match without `audioerror`](bugs/bp364-ended-track-is-not-reported.md)
 
 ## Bugs: tests
 

@@ -28,6 +28,7 @@ because a paused node reads it late. A node that starts fetches its peers' logs.
 ## Cost
 
 The active origin now polls an unwatched delayed match too: two requests per second and archive node. It holds 48 bytes for each waiting frame.
+With 50 unwatched delayed matches, an independent model tester measured 44 to 58% of a core on the origins instead of 33%, in single runs on a busy machine.
 
 ## What remains
 
