@@ -13,4 +13,4 @@
 **Wrong guess.** That seemed to be all, but the rerun over RTMP lacked 1 of 12 pictures. The fix of [LD105](ld105-pause-among-b-frames.md) restored it.
 
 **What remains.** A second independent model tester found that B-frames at 1 frame per second with sound and a GOP of 10 s lose pictures, which reach the queue over 2 s after their audio
-(`TestKnownBugBP111BFramesAtOneFramePerSecondLosePictures`). So did a stream at 4 frames per second whose audio arrived 1.6 s early, after a stall. No fix was attempted.
+(`TestKnownBugBP111BFramesAtOneFramePerSecondLosePictures`). No fix was attempted.
