@@ -15,21 +15,22 @@ import (
 const (
 	// maxConnectionCount bounds the sockets that a server which does not answer can occupy.
 	maxConnectionCount = 256
-	// stallTimeout ends an attempt whose connection accepts no data or starts no response. The SDK then repeats it.
+	// stallTimeout ends an attempt whose connection accepts or acknowledges no data. The SDK then repeats it.
 	stallTimeout = 20 * time.Second
 )
 
-// dialer's keep-alive probes close a connection that a firewall has dropped within 10 s, unless it has unacknowledged data.
+// dialer's keep-alive probes close a connection that a firewall has dropped while it was idle.
 var dialer = net.Dialer{
 	Timeout:         requestTimeout,
 	KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: time.Second, Count: 5},
+	Control:         setStallTimeout,
 }
 
 // newHTTPClient uses only HTTP/1.1, where a timeout closes the connection. With HTTP/2 it closes only a stream.
 func newHTTPClient(dial func(ctx context.Context, network, address string) (net.Conn, error)) *awshttp.BuildableClient {
 	return awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
 		transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = maxConnectionCount, maxConnectionCount
-		transport.MaxIdleConns, transport.ResponseHeaderTimeout = maxConnectionCount, stallTimeout
+		transport.MaxIdleConns = maxConnectionCount
 		transport.Protocols, transport.TLSClientConfig.NextProtos = new(http.Protocols), nil
 		transport.Protocols.SetHTTP1(true)
 		transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {

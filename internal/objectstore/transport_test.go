@@ -1,10 +1,10 @@
 package objectstore
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/x509"
-	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -90,27 +90,43 @@ func TestClientDoesNotNegotiateHTTP2(t *testing.T) {
 	}
 }
 
-// The peer takes nothing, or takes the request and never answers, as a dropped connection does beyond and within its send buffer.
+// sendUpload sends 1 MiB over a connection whose other end goes to serve, and returns the duration. It needs a synctest bubble.
+func sendUpload(t *testing.T, serve func(remote net.Conn)) (time.Duration, error) {
+	client := newHTTPClient(func(context.Context, string, string) (net.Conn, error) {
+		local, remote := net.Pipe()
+		go serve(remote)
+		return local, nil
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), transferTimeout)
+	defer cancel()
+	request := testenv.Must(http.NewRequestWithContext(ctx, http.MethodPut, "http://localhost:1", bytes.NewReader(make([]byte, 1<<20))))(t)
+	startedAt := time.Now()
+	response, err := client.Do(request)
+	if err == nil {
+		err = response.Body.Close()
+	}
+	return time.Since(startedAt), err
+}
+
+// The peer takes nothing, as a dropped connection does beyond its send buffer.
 func TestUploadOnADeadConnectionFailsBeforeItsTransferTimeout(t *testing.T) {
-	for _, acceptsRequest := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			client := newHTTPClient(func(context.Context, string, string) (net.Conn, error) {
-				local, remote := net.Pipe()
-				if acceptsRequest {
-					go func() { _, _ = io.Copy(io.Discard, remote) }()
-				}
-				return local, nil
-			})
-			ctx, cancel := context.WithTimeout(t.Context(), transferTimeout)
-			defer cancel()
-			request := testenv.Must(http.NewRequestWithContext(ctx, http.MethodPut, "http://localhost:1", bytes.NewReader(make([]byte, 1<<20))))(t)
-			startedAt := time.Now()
-			response, err := client.Do(request)
-			if err == nil {
-				t.Fatal(errors.Join(errors.New("the request has succeeded"), response.Body.Close()))
-			} else if elapsed := time.Since(startedAt); elapsed != stallTimeout {
-				t.Errorf("the request has failed after %v with %v, expected %v", elapsed, err, stallTimeout)
+	synctest.Test(t, func(t *testing.T) {
+		if elapsed, err := sendUpload(t, func(net.Conn) {}); err == nil || elapsed != stallTimeout {
+			t.Errorf("the request has ended after %v with %v, expected an error after %v", elapsed, err, stallTimeout)
+		}
+	})
+}
+
+func TestUploadWaitsForAGatewayThatAnswersLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, err := sendUpload(t, func(remote net.Conn) {
+			defer remote.Close()
+			if request, err := http.ReadRequest(bufio.NewReader(remote)); err == nil {
+				_, _ = io.Copy(io.Discard, request.Body)
+				time.Sleep(transferTimeout - time.Second)
+				_, _ = io.WriteString(remote, "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 0\r\n\r\n")
 			}
 		})
-	}
+		testenv.RequireNoError(t, err)
+	})
 }

@@ -13,3 +13,7 @@
 **Tests.** `TestClientDoesNotNegotiateHTTP2` and `TestUploadOnADeadConnectionFailsBeforeItsTransferTimeout`.
 
 **Cost.** One connection for each concurrent request, up to 256.
+
+**The first fix failed for slow gateways.** A second independent model tester let a gateway answer each part 25 s after it had received it, and no large recording moved. The wait for a response has its two minutes again.
+`TCP_USER_TIMEOUT` of 20 s takes its place, because a dead connection acknowledges nothing, whereas a slow gateway does. It also makes keep-alive probes take 20 s, and exists only on Linux.
+`TestUploadWaitsForAGatewayThatAnswersLate` and `TestKernelClosesAConnectionWhoseDataIsNotAcknowledged` failed without it.
