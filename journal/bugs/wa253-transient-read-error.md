@@ -14,3 +14,6 @@ frames return as soon as one succeeds.
 In the tester's script, the replay is `unavailable` during the errors, and has all 300 frames afterwards.
 
 **Cost.** The repair of an unreadable block starts two minutes later. Errors on all holders for longer than that still read as `data_loss` until they end.
+
+**What remains.** A second independent model tester restarted all nodes after 135 s of read errors. The retries exist only in memory, so the intact frames stay lost until a scrub reads their segments, which starts after ten minutes.
+A fix must store the IDs of those segments in the index, and was not built. `TestKnownBugWA253RestartEndsTheRetriesOfAReadError` shows it.
