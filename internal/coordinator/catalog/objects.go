@@ -114,11 +114,14 @@ func (b *importBatch) importStored(
 	}
 	stored := *answer.Record
 	stored.KeepVersion = max(nodeapi.MergeRecord(stored, replicas).KeepVersion, nodeapi.MergeSummaries(replicas).Manifest.KeepVersion)
-	if match.Revision != 0 {
+	switch {
+	case match.Revision != 0:
 		_, err = b.applyStored(ctx, *match, &stored)
-	} else if answer.IsOwned && len(replicas) > 0 && !hasTombstone(replicas) && (!answer.Guard.HasID || stored.KeepVersion > answer.Record.KeepVersion) {
+	case answer.IsOwned && len(replicas) > 0 && !hasTombstone(replicas) && (!answer.Guard.HasID || stored.KeepVersion > answer.Record.KeepVersion):
 		match.MatchRecord = stored // the move may have stopped after its record, and the mover completes what etcd has
 		err = b.Store.InsertMatch(ctx, *match)
+	case !answer.IsOwned && len(replicas) > 0 && !answer.Guard.HasID: // the copies stay, and deferImport must not confirm them
+		err = b.Store.AddReleasedIDs(ctx, []store.IDHash{store.HashID(key.Name())})
 	}
 	return nil, true, err
 }

@@ -30,7 +30,8 @@ type ReleaseGuard struct {
 	key         string
 	hash        []byte
 	otherHashes []byte
-	// HasID is true if this cluster has released a match with the ID. After etcd has lost data, it can be false until AddReleasedIDs.
+	// HasID is true if this cluster has released a match with the ID, or has outdated copies of one in another directory.
+	// After etcd has lost data, it can be false until AddReleasedIDs.
 	HasID bool
 }
 
