@@ -37,8 +37,6 @@ type connection struct {
 	isStopped atomic.Bool
 	// hasEnded is true once no further packet is read.
 	hasEnded atomic.Bool
-	// isAcceptedInOutage is true if the coordinators were unavailable during the check that precedes the first frame.
-	isAcceptedInOutage bool
 }
 
 // peekedSocket has lost bytes to a read, which Reader yields again.

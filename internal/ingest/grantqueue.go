@@ -3,35 +3,7 @@ package ingest
 import (
 	"context"
 	"sync"
-	"time"
-
-	"tuvalo.example/spectator/internal/node/wait"
-	"tuvalo.example/spectator/protocol"
 )
-
-// connectedStreamDelay is several times the interval at which a stream repeats its request for a grant.
-const connectedStreamDelay = 2 * time.Second
-
-// yieldToClosedStreams orders the streams of a match among nodes after an outage. A closed stream gets no epoch while its
-// encoder's next connection publishes. So a stream waits for connectedStreamDelay after a coordinator's first answer, unless
-// it has ended itself. The error is that of checkPublishable if no answer comes within timeout.
-func yieldToClosedStreams(
-	ctx context.Context, timeout time.Duration, checkPublishable func(context.Context) error, hasEnded func() bool,
-) error {
-	checkCtx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	for !hasEnded() {
-		if err := checkPublishable(checkCtx); err == nil || !protocol.AsError(err).IsRetryable() {
-			if hasEnded() {
-				break
-			}
-			return wait.Sleep(ctx, connectedStreamDelay)
-		} else if wait.Sleep(checkCtx, checkInterval) != nil {
-			return err
-		}
-	}
-	return nil
-}
 
 // grantQueue makes the streams of a match request their first epochs in the order of their first frames. Several wait
 // if an encoder reconnects while no coordinator answers. The zero value is ready for concurrent use.

@@ -32,8 +32,7 @@ const (
 	maxUnpolledBacklog = time.Second
 	endPollInterval    = 500 * time.Millisecond
 	// checkTimeout is below the time for which OBS waits for the answer to its publish command.
-	checkTimeout  = publish.TakeoverTimeout + 4*time.Second
-	checkInterval = 200 * time.Millisecond
+	checkTimeout = publish.TakeoverTimeout + 4*time.Second
 )
 
 // parseStreamKey takes MATCH or MATCH?token=TOKEN. Its errors do not quote the key, which may hold a token anywhere.
@@ -97,7 +96,7 @@ func (s *server) serveStream(ctx context.Context, c *connection, request rtmp.Re
 	followCtx, stopFollowing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopFollowing()
 	go followCoordinators(followCtx, clusterClient, s.listCoordinatorURLs)
-	if c.isAcceptedInOutage, err = waitUntilPublishable(ctx, clusterClient, match); err != nil || c.AcceptStream() != nil {
+	if err := waitUntilPublishable(ctx, clusterClient, match); err != nil || c.AcceptStream() != nil {
 		return err
 	}
 	if err = s.publishStream(ctx, c, clusterClient, status, logger.With("match", match)); err != nil {
@@ -115,25 +114,24 @@ func followCoordinators(ctx context.Context, clusterClient *client.Client, listU
 
 // waitUntilPublishable precedes the first frame. An encoder shows a refusal only then, and a first
 // keyframe that waited for a hung predecessor would be too old for viewers. If no answer comes,
-// it returns no error, so that the stream waits for the coordinators instead of being refused. isOutage is true if any
-// request has failed temporarily.
-func waitUntilPublishable(ctx context.Context, clusterClient *client.Client, match string) (isOutage bool, err error) {
+// it returns nil, so that the stream waits for the coordinators instead of being refused.
+func waitUntilPublishable(ctx context.Context, clusterClient *client.Client, match string) error {
+	const pollInterval = 200 * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	for deadline := time.Now().Add(publish.TakeoverTimeout); ; {
 		err := clusterClient.CheckPublishable(ctx, match)
 		if err == nil {
-			return isOutage, nil
+			return nil
 		}
 		refusal := protocol.AsError(err)
-		isOutage = isOutage || refusal.IsRetryable()
 		mayChange := refusal.IsRetryable() || refusal.Code == protocol.CodeEncoderActive
-		if mayChange && time.Now().Before(deadline) && wait.Sleep(ctx, checkInterval) == nil {
+		if mayChange && time.Now().Before(deadline) && wait.Sleep(ctx, pollInterval) == nil {
 			continue
 		} else if refusal.IsRetryable() {
-			return true, nil
+			return nil
 		}
-		return false, err
+		return err
 	}
 }
 
@@ -156,30 +154,20 @@ func (s *server) publishStream(
 	}
 	defer frames.Close()
 	defer context.AfterFunc(nodeCtx, frames.Flush)()
-	checkPublishable := func(ctx context.Context) error { return clusterClient.CheckPublishable(ctx, status.match) }
-	go flushOnEndRequest(ctx, frames, func() error { return checkPublishable(ctx) })
+	go flushOnEndRequest(ctx, frames, func() error { return clusterClient.CheckPublishable(ctx, status.match) })
 	grantDeadline := time.Now().Add(grantTimeout)
-	getGrantTimeout := func() time.Duration { return max(time.Until(grantDeadline), checkTimeout) }
-	flushIfEnded := func() {
+	releaseTurn := s.grants.waitForTurn(ctx, status.match, func() {
 		if c.hasEnded.Load() {
 			frames.Flush()
 		}
-	}
-	releaseTurn := s.grants.waitForTurn(ctx, status.match, flushIfEnded)
+	})
 	defer releaseTurn()
-	if c.isAcceptedInOutage {
-		if err := yieldToClosedStreams(ctx, getGrantTimeout(), checkPublishable, c.hasEnded.Load); err != nil {
-			return err
-		}
-	}
 	session := &publish.Session{
 		Client: clusterClient, Match: status.match, Source: frames,
-		KeepsOpen: true, GrantTimeout: getGrantTimeout(), SaveTimeout: saveTimeout,
+		KeepsOpen: true, GrantTimeout: max(time.Until(grantDeadline), checkTimeout), SaveTimeout: saveTimeout,
 		Options: client.PublishOptions{GetResendLimit: s.streams.getResendLimit},
 		OnEpoch: func(grant protocol.Grant, config *protocol.StreamConfig) {
-			if releaseTurn(); c.isAcceptedInOutage {
-				flushIfEnded() // the encoder's next connection may be waiting on another node
-			}
+			releaseTurn()
 			logger.Info("RTMP stream started", "epoch", grant.Epoch, "tracks", publish.DescribeTracks(config))
 		},
 		OnFrame: status.recordFrame, OnWarning: logWarning,
