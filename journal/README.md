@@ -708,6 +708,9 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [BP312: A final gap blocked the MP4 file of an interrupted match](bugs/bp312-final-gap-taken-for-open.md)
 - [BP340 (open): viewers on another route can hide a policer](bugs/bp340-hidden-policer.md)
 - [BP341 (open): losses on almost all viewers' own links look like a policer](bugs/bp341-too-few-witnesses.md)
+- [BP342 (open): at a low bitrate, the trial of a policer costs earlier viewers frames](bugs/bp342-trial-at-a-low-bitrate.md)
+- [BP343 (open): a crowd in a match's first seconds is refused by a mostly empty relay](bugs/bp343-crowd-before-the-rate-settles.md)
+- [BP344 (open): one peak of a variable bitrate stays reserved for the whole epoch](bugs/bp344-early-peak-stays-reserved.md)
 - [BP360: A stall of 2.2 s silenced every viewer of an RTMP match for 8 s](bugs/bp360-late-picture-stops-live-sound.md)
 - [BP361: nginx 1.22 ignored `Vary: Sec-Fetch-Dest` of a live playlist](bugs/bp361-two-vary-lines.md)
 - [BP362: with a full etcd, uploads were repeated and moved matches could not be deleted](bugs/bp362-full-etcd-with-a-bucket.md)

@@ -25,5 +25,6 @@ the estimate, because [real estimates](../decisions/policer-detection.md#a-polic
 The regression has `TestPolicerThatACrowdHasFilledIsNotProbed`, `TestTrialOfAPolicerEndsAtItsFirstLossyWindow` and `TestLowFirstMeasurementOfAPolicerShedsNoViewerThatItHasCarried`.
 
 **Cost.** A real policer that is probed is filled once more, as in BP5. Behind 60 Mbit/s, a trial admitted 10 to 18 viewers and shed them again. `--max-egress-mbps` avoids it.
+The fix fails at low bitrates, where a trial still costs earlier viewers frames: [BP342](bp342-trial-at-a-low-bitrate.md).
 
 **Without witnesses.** With only the phones, the relay still inferred a limit, and later admitted all 100 viewers. The last waited 22 s, because the steps need viewers who fill them.

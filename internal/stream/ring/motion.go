@@ -9,8 +9,8 @@ import (
 const (
 	// A picture of more than defaultPixelCount is assumed to need proportionally more than defaultBitrateKbps.
 	defaultPixelCount = 1280 * 720
-	// A picture moves while its delta frames have minMovingShare of the assumed rate.
-	minMovingShare = 1.0 / 16
+	// A picture moves while its delta frames have minMovingByteRate, at any resolution.
+	minMovingByteRate = defaultBitrateKbps * BytesPerKilobit / 16.0
 	// ByteRate is that of a moving picture once minSettledShare of its window moved, and the window has minSettledSeconds.
 	minSettledShare   = 0.9
 	minSettledSeconds = 2
@@ -34,7 +34,7 @@ func (m *motionEstimate) addFrame(frame *Frame, interval time.Duration, windowSe
 	if frame.Kind != protocol.Keyframe {
 		m.deltaBytes += float64(frame.MessageBytes)
 	}
-	if m.deltaBytes >= minMovingShare*m.assumedRate*windowSeconds {
+	if m.deltaBytes >= minMovingByteRate*windowSeconds {
 		m.movingSeconds += interval.Seconds()
 	}
 }
