@@ -17,3 +17,8 @@
 A second independent model tester called `finish()` right after a task of 5 s. The recording had 7.0 s of video and 2.0 s of sound, without an error.
 The encoder stopped while the worklet's blocks still waited in its port. `finish()` now closes the worklet, whose answer follows those blocks.
 It waits for at most 750 ms of an unblocked thread, because a closed context does not answer. `audio-encoder.test.js` runs the real worklet with a delayed port.
+
+## Regression of the second fix
+
+A third independent model tester measured 770 ms instead of 21 ms for `finish()` with a closed `AudioContext`, so a page that left 300 ms later did not end its match.
+The wait now ends when the context is closed or the capture is aborted. `audio-encoder.test.js` tests both.

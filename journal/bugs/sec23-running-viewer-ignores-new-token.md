@@ -31,3 +31,8 @@ A second independent model tester found four regressions and three gaps. The sec
 **Cost.** A live player that loses `undelayed` shows no new picture for the length of the delay. A replay calls its token function at half of each token's lifetime. A replay that loses `undelayed` still needs a coordinator to continue.
 
 **Tests.** `TestViewerKeepsItsTokenAtARenewalThatIsNoJWT`, `TestRepeatedResubscriptionsReturnToTheRelayWithoutABackoff`, `player.test.js`, `live-source.test.js` and `replay-source.test.js`.
+
+## Regression: a renewal that returns `undefined`
+
+A third independent model tester's token function returned `undefined` while its backend answered with a JSON error. That counted as `""`, and stopped live players and replays for good.
+After a JWT, a function's `undefined` or `null` is now a failed renewal, which is retried. `player.test.js` tests both values.

@@ -21,3 +21,8 @@ A ring now also keeps the latest event frame of each key, and a viewer that has 
 The tests are `TestResumedViewerGetsTheLatestEvictedEventOfEachKey` and `TestEvictedEventsOfAnEarlierEpochAreNotSent`.
 
 **Rejected,** by reading. Repeats on a timer would have to come more often than the usual keyframes, in every match. Sparing those frames from eviction would keep every later event too, and send joiners replaced values.
+
+## Regression of the second fix
+
+A third independent model tester stopped a relay for 15 s of a still picture, during which the score changed. A viewer that then joined got the replaced score, because the ring kept it across the hole.
+An evicted event that precedes a hole is no longer sent (`TestEvictedEventsBeforeAHoleAreNotSent`). The cost is that a resumed viewer also waits for that event's next repeat.

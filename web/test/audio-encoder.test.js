@@ -102,12 +102,13 @@ async function startTrackCapture(t) {
   });
   Object.assign(globalThis, {
     document: new EventTarget(), addEventListener() {}, MediaStream: Object, MediaStreamTrack: class { kind = 'audio'; },
-    AudioContext: function createContext() { return context; },
+    AudioContext: function createContext() { return Object.assign(context, { close() {} }); },
     AudioWorkletNode: class { port = ports.node; },
   });
   processorPort = ports.processor;
   const track = new MediaStreamTrack();
-  const capture = await startAudioCapture(track, new AbortController().signal);
+  const controller = new AbortController();
+  const capture = await startAudioCapture(track, controller.signal);
   const processor = new Processor();
   const renderSeconds = async (seconds) => {
     for (globalThis.currentFrame = 0; globalThis.currentFrame < seconds * 48_000; globalThis.currentFrame += 128) processor.process([[new Float32Array(128)]]);
@@ -117,7 +118,7 @@ async function startTrackCapture(t) {
   const deliverMessages = () => {
     for (const { getPeer, data } of messages) getPeer().onmessage({ data });
   };
-  return { ...clock, capture, track, renderSeconds, deliverMessages };
+  return { ...clock, capture, controller, track, renderSeconds, deliverMessages };
 }
 
 test('finish encodes the sound that waits in the port after a long task', async (t) => {
@@ -139,3 +140,16 @@ test('finish does not wait long for a worklet that does not answer', async (t) =
   void capture.finish().then(() => { hasFinished = true; });
   await waitUntil(() => hasFinished, 1000);
 });
+
+for (const [name, closeCapture] of [
+  ['a closed context', ({ capture }) => { capture.context.state = 'closed'; }],
+  ['an aborted capture', ({ controller }) => controller.abort()],
+]) {
+  test(`finish does not wait for the worklet of ${name}`, async (t) => {
+    const fixture = await startTrackCapture(t);
+    let hasFinished = false;
+    closeCapture(fixture);
+    void fixture.capture.finish().then(() => { hasFinished = true; });
+    await fixture.waitUntil(() => hasFinished, 200);
+  });
+}

@@ -42,9 +42,18 @@ for (const [name, claims, isReplay, expectedWorkerCount] of [
 
   test(`a renewed token with ${name} takes effect`, async (t) => {
     const tokens = [createToken(FIRST_CLAIMS), token];
-    const { workers, requestToken } = await startPlayer(t, { isReplay, token: () => tokens.shift() });
+    const { workers, sentTokens, requestToken } = await startPlayer(t, { isReplay, token: () => tokens.shift() });
     await requestToken();
-    assert.equal(workers.length, expectedWorkerCount);
+    assert.deepEqual([sentTokens.at(-1), workers.length], [token, expectedWorkerCount]);
+  });
+}
+
+for (const result of [undefined, null]) {
+  test(`a renewal that returns ${result} does not remove the token`, async (t) => {
+    const results = [createToken(FIRST_CLAIMS), result];
+    const { workers, sentTokens, requestToken } = await startPlayer(t, { isReplay: true, token: () => results.shift() });
+    await requestToken();
+    assert.deepEqual([sentTokens.includes(''), workers.length], [false, 1]);
   });
 }
 

@@ -52,13 +52,14 @@ func (s *Subscriber) selectEventFrame(snapshot *ring.Snapshot, video, audio *rin
 
 // findEvictedEvent returns the next latest event of a key that was evicted before a viewer got it, or nil. The match may
 // end without another repeat. A child relay gets none, because it takes the age of its first frame for that of the ring.
+// An event that precedes a hole is skipped, because a missing frame may have replaced it.
 func (s *Subscriber) findEvictedEvent(snapshot *ring.Snapshot) *ring.Frame {
 	events := &snapshot.Events
 	if s.relay || s.events.index >= events.FirstIndex {
 		return nil
 	}
 	for _, frame := range snapshot.LatestEvents {
-		if s.isNew(frame) && (len(events.Frames) == 0 || frame.Compare(events.Frames[0].FrameID) < 0) {
+		if s.isNew(frame) && frame.HoleCount == snapshot.HoleCount && (len(events.Frames) == 0 || frame.Compare(events.Frames[0].FrameID) < 0) {
 			return frame
 		}
 	}

@@ -50,3 +50,17 @@ func TestEvictedEventsOfAnEarlierEpochAreNotSent(t *testing.T) {
 	f.appendFrames("K", 0)
 	f.requireDelivery(t, "config 2", "2.1")
 }
+
+// The missing frames may have replaced the event.
+func TestEvictedEventsBeforeAHoleAreNotSent(t *testing.T) {
+	f := newFixture(Options{Events: true})
+	f.appendFrames("K", 0)
+	f.appendKeyedEvents("score")
+	f.last.Advance(&protocol.FrameHeader{FrameID: protocol.FrameID{Epoch: 1, Sequence: 3}, Kind: protocol.EventFrame}) // not appended
+	f.appendKeyedEvents("map")
+	f.evictEvents()
+	frame := f.findEvictedEvent(f.ring.Snapshot())
+	if frame == nil || frame.Sequence != 4 {
+		t.Errorf("findEvictedEvent = %+v, expected the event after the hole, with sequence 4", frame)
+	}
+}

@@ -74,10 +74,12 @@ export function isUndelayed(token) {
 /**
  * A function that throws, hangs or returns an error page causes a retryable error.
  * @param {TokenSource | undefined} source @param {string} match
+ * @param {boolean} isRenewal makes a function's `undefined` or `null` such an error too, instead of the empty token.
  */
-export async function resolveToken(source, match) {
+export async function resolveToken(source, match, isRenewal = false) {
   const isFunction = typeof source === 'function';
-  const token = parseToken((isFunction ? await callTokenFunction(source, match) : source) ?? '');
+  const value = isFunction ? await callTokenFunction(source, match) : source;
+  const token = parseToken(isFunction && isRenewal ? value : value ?? '');
   if (token === undefined) throw new TuvaloError(isFunction ? 'unavailable' : 'unauthorized', 'token must be a string that holds one JWT');
   return token;
 }

@@ -54,13 +54,18 @@ export async function startAudioCapture(source, signal) {
     handleBlock() {},
     async finish() {
       node.port.postMessage('close');
-      for (let checkCount = 0; checkCount < FINISH_CHECK_COUNT; checkCount++) await Promise.race([closed, sleep(FINISH_CHECK_INTERVAL)]);
+      for (let checkCount = 0; checkCount < FINISH_CHECK_COUNT; checkCount++) {
+        await Promise.race([closed, sleep(context.state === 'closed' ? 0 : FINISH_CHECK_INTERVAL)]);
+      }
     },
   };
   // A track's samples wait for about one buffer of their producer and one of this context.
   const inputDelay = sourceNode === source ? 0 : 2 * /** @type {AudioContext} */ (context).baseLatency * SECOND;
   let clock = new AudioClock();
-  context.addEventListener('statechange', () => { clock = new AudioClock(); }, { signal });
+  context.addEventListener('statechange', () => {
+    clock = new AudioClock();
+    if (context.state === 'closed') handleClose();
+  }, { signal });
   node.port.onmessage = ({ data: { channels, startIndex, isClosed } }) => {
     if (isClosed) return handleClose();
     const origin = clock.estimateOrigin(readClock(), context.currentTime);
@@ -68,6 +73,7 @@ export async function startAudioCapture(source, signal) {
   };
   sourceNode.connect(node);
   signal.addEventListener('abort', () => {
+    handleClose();
     node.port.onmessage = null;
     node.port.postMessage('close');
     try {

@@ -57,7 +57,7 @@ export class PlayerToken {
   /** A slow call of the source does not replace the token of a later one. */
   async fetchToken() {
     const requestIndex = this.#requestCount++;
-    const token = await this.#resolveSource();
+    const token = await this.#resolveSource(Boolean(parseClaims(this.#latest?.token ?? '')));
     const previous = this.#latest;
     if (previous && previous.requestIndex > requestIndex) return previous.token;
     const previousToken = previous?.token ?? '';
@@ -72,8 +72,8 @@ export class PlayerToken {
     return this.#player.token ?? this.#player.getAttribute('token') ?? '';
   }
 
-  #resolveSource() {
-    return resolveToken(this.#usedSource = this.#getSource(), this.#player.match ?? '');
+  #resolveSource(isRenewal = false) {
+    return resolveToken(this.#usedSource = this.#getSource(), this.#player.match ?? '', isRenewal);
   }
 
   /** @param {TuvaloError} error is the revocation of the latest token's subject. */
