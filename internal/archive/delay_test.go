@@ -127,7 +127,7 @@ func TestReleasedInterruptionReplaysAfterARestartOfAllNodes(t *testing.T) {
 	w.Close()
 	c.recordInterruption("m")
 	c.waitForDecision("m")
-	c.updateMatch("m", func(match *cluster.MatchRecord) { match.ReleasedEnd = match.EndedAt })
+	c.updateMatch("m", func(match *cluster.MatchRecord) { match.ReleasedEnd, match.IsInterruptionSettled = match.EndedAt, true })
 	c.cutPower(nodeIDs...)
 	c.restorePower(nodeIDs...)
 	c.waitForReplay("m", "map[1:[{1 20}]] [] complete")
@@ -199,7 +199,7 @@ func TestResumptionShortensNoPlaylistOfASpectator(t *testing.T) {
 	c.grantEpoch("m", time.Minute)
 	c.recordInterruption("m")
 	c.waitForDecision("m", nodeIDs...)
-	c.updateMatch("m", func(match *cluster.MatchRecord) { match.ReleasedEnd = match.EndedAt })
+	c.updateMatch("m", func(match *cluster.MatchRecord) { match.ReleasedEnd, match.IsInterruptionSettled = match.EndedAt, true })
 	c.waitForReplay("m", "map[1:[{1 25}]] [] complete")
 	countSegments := func() (count int) {
 		c.startRelay(64<<20, unlimitedCapacity{})

@@ -106,6 +106,8 @@ type MatchRecord struct {
 	DelayVersion int64 `json:"delay_version,omitempty"`
 	// ReleasedEnd equals EndedAt once the spectator delay has passed since then. See IsEndWithheld.
 	ReleasedEnd time.Time `json:"released_end,omitzero"`
+	// IsInterruptionSettled qualifies ReleasedEnd: the delay had also passed since the decision, so every decided frame is released.
+	IsInterruptionSettled bool `json:"interruption_settled,omitempty"`
 	// FormerOrigins of a delayed match were in earlier epochs, the latest last. See HideUnreleased.
 	FormerOrigins []string `json:"former_origins,omitempty"`
 	// IsStartsAtUnknown marks a record that was rebuilt from nodes that held no copy of it.

@@ -37,7 +37,7 @@ func MergeRecords(first, second MatchRecord) MatchRecord {
 		hasVoters := slices.ContainsFunc(ledgers.Open, func(ledger Ledger) bool { return !ledger.IsClosing() })
 		if !hasVoters && other.State == protocol.MatchEnded && merged.State == other.State && merged.Abandoned == other.Abandoned {
 			if !merged.EndedAt.Equal(other.EndedAt) {
-				merged.ReleasedEnd = other.ReleasedEnd
+				merged.ReleasedEnd, merged.IsInterruptionSettled = other.ReleasedEnd, other.IsInterruptionSettled
 			}
 			merged.EndedAt, merged.Duration = other.EndedAt, other.Duration
 		}

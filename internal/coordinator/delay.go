@@ -92,10 +92,12 @@ func (s *server) listWithheldEnds() (withheld []*store.LiveMatch) {
 type matchEnd struct {
 	key     cluster.MatchKey
 	endedAt int64
+	// isDecided is false while the encoder of an interrupted match may still be saving on nodes that the fence has not reached.
+	isDecided bool
 }
 
-// endReleaser releases the end of a delayed match once this process has known of it for the delay. An interruption counts
-// from its decision. It reads no wall clock, so a restart of all coordinators postpones a release and nothing advances one.
+// endReleaser releases the end of a delayed match once this process has known of it for the delay. The decision of an
+// interruption restarts that time. It reads no wall clock, so a restart of all coordinators postpones a release and nothing advances one.
 // One goroutine owns it.
 type endReleaser struct {
 	server    *server
@@ -110,15 +112,13 @@ func (r *endReleaser) releaseDueEnds(ctx context.Context) {
 	group.SetLimit(backgroundWriteConcurrency)
 	for _, cached := range withheld {
 		match := cached.Record
-		end := matchEnd{match.Key(), match.EndedAt.UnixNano()}
+		end := matchEnd{match.Key(), match.EndedAt.UnixNano(), !match.Abandoned || !match.NeedsDecision()}
 		seenAt, isKnown := previous[end]
-		if !isKnown && match.Abandoned && match.NeedsDecision() {
-			continue // its encoder may still be saving on archive nodes that the fence has not reached
-		} else if !isKnown {
+		if !isKnown {
 			seenAt = now
 		}
 		if r.seenTimes[end] = seenAt; now-seenAt >= match.Key().GetDelay() && r.server.store.HasQuorum() {
-			match.ReleasedEnd = match.EndedAt
+			match.ReleasedEnd, match.IsInterruptionSettled = match.EndedAt, match.Abandoned && end.isDecided
 			group.Go(func() error {
 				_, err := r.server.store.PutMatch(ctx, match)
 				return err

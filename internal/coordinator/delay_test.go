@@ -64,7 +64,7 @@ func TestEndOfAReleasedInterruptionIsNotWithheld(t *testing.T) {
 	f.waitForCondition("the interruption is released", func() bool {
 		match, err := f.lastStore.GetMatch(t.Context(), "final")
 		if err == nil && match.Abandoned {
-			match.ReleasedEnd = match.EndedAt // as ten minutes later
+			match.ReleasedEnd, match.IsInterruptionSettled = match.EndedAt, true // as ten minutes later
 			_, err = f.lastStore.PutMatch(t.Context(), match)
 		}
 		return err == nil && match.Abandoned
@@ -75,18 +75,19 @@ func TestEndOfAReleasedInterruptionIsNotWithheld(t *testing.T) {
 	}
 }
 
-func TestDelayOfAnInterruptionCountsFromItsDecision(t *testing.T) {
+func TestUndecidedInterruptionIsReleasedButNotSettled(t *testing.T) {
 	t.Parallel()
 	f, _ := startDelayedFixture(t, "600000", time.Hour)
 	started, _ := f.serversByID.Load("coordinator-0")
 	s := started.(*server)
-	countTimedEnds := func(openLedgerCount uint32) int { // the fixture's archive nodes answer no query, so nothing decides a ledger
+	releaseInterruption := func(openLedgerCount uint32) (released cluster.MatchRecord) { // the fixture's archive nodes answer no query, so nothing decides a ledger
 		f.waitForCondition("the cache has the interruption", func() bool {
 			if ends := s.listWithheldEnds(); len(ends) == 1 && len(ends[0].Record.Ledgers.Open) == int(openLedgerCount) {
 				return true
 			}
 			if match, err := s.store.GetMatch(t.Context(), "final"); err == nil {
 				match.State, match.Abandoned, match.EndedAt, match.Ledgers.Open = protocol.MatchEnded, true, match.StartedAt, nil
+				match.ReleasedEnd = time.Time{}
 				for index := range openLedgerCount {
 					match.Ledgers.Open = append(match.Ledgers.Open, cluster.Ledger{
 						LedgerID: cluster.LedgerID{Epoch: 1, Number: index + 1, Nonce: 1},
@@ -98,9 +99,16 @@ func TestDelayOfAnInterruptionCountsFromItsDecision(t *testing.T) {
 			return false
 		})
 		releaser := endReleaser{server: s}
-		releaser.releaseDueEnds(t.Context())
-		return len(releaser.seenTimes)
+		f.waitForCondition("the interruption is released", func() bool {
+			for end := range releaser.seenTimes {
+				releaser.seenTimes[end] -= protocol.MaxDelay
+			}
+			releaser.releaseDueEnds(t.Context())
+			released = f.getRecord(0, "final")
+			return !released.IsEndWithheld()
+		})
+		return released
 	}
-	requireEqual(t, "count of timed ends before the decision", countTimedEnds(2), 0)
-	requireEqual(t, "count of timed ends after it", countTimedEnds(1), 1)
+	requireEqual(t, "IsInterruptionSettled before the decision", releaseInterruption(2).IsInterruptionSettled, false)
+	requireEqual(t, "IsInterruptionSettled after it", releaseInterruption(1).IsInterruptionSettled, true)
 }

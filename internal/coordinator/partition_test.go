@@ -117,9 +117,9 @@ func TestOriginWithoutTheEncoderProvesNoSilence(t *testing.T) {
 	s, match := f.startSweeper().server, f.getRecord(0, "saving")
 	requireEqual(t, "hasOnlyReportingOrigins", s.nodes.Load().hasOnlyReportingOrigins(&match.Assignment), false)
 	evidence := grant.Evidence{Origins: []grant.OriginEvidence{{}, {Status: &protocol.EncoderStatus{Epoch: 1}}}}
+	requireEqual(t, "hasConnectedOrigin", hasConnectedOrigin(evidence, 1), false)
+	evidence.Origins[1].Status.ConnectedEpoch = 1 // as a standby that has lost the encoder
 	f.waitForCondition("the archive nodes show the encoder", func() bool {
 		return isEncoderActive(s.checkUnprobedEncoder(t.Context(), match, evidence))
 	})
-	evidence.Origins[1].Status.ConnectedEpoch = 1
-	testenv.RequireNoError(t, s.checkUnprobedEncoder(t.Context(), match, evidence))
 }

@@ -217,7 +217,7 @@ func (s *server) commitNextEpoch(ctx context.Context, match store.Match, keyID s
 		next.Epoch, next.Nonce = max(next.Epoch, match.Ledgers.GetLast().Epoch+1), rand.Uint32()
 		next.Origins = slices.DeleteFunc(next.Origins, func(id string) bool { return table.lacksTokenKey(id, keyID) })
 		s.assignNextOrigins(&match, &next, origins)
-		match.HasNoUnreleasedFrames = match.Ending && match.Abandoned && !match.IsRenamed() && match.Key().GetDelay() > 0 && !match.IsWithholding()
+		match.HasNoUnreleasedFrames = match.Ending && match.Abandoned && match.IsInterruptionSettled && !match.IsRenamed() && !match.IsWithholding()
 		match.RevokedEnd = cmp.Or(match.EndedAt, match.RevokedEnd)
 		match.Assignment, match.State, match.Abandoned, match.EndedAt, match.Duration = next, protocol.MatchLive, false, time.Time{}, 0
 		if match, err = s.commitEpoch(ctx, match); err != nil {

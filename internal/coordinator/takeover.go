@@ -31,7 +31,7 @@ func (s *server) takeOverMatch(ctx context.Context, match store.Match, requestID
 	evidence := s.gatherEvidence(ctx, match.MatchRecord)
 	// A refusal takes precedence, because a current revision would not change it.
 	err := cmp.Or(grant.CheckEncoderAbsent(match.Assignment, evidence), staleError)
-	if err == nil && !match.Abandoned {
+	if err == nil && !match.Abandoned && !hasConnectedOrigin(evidence, match.Epoch) {
 		// Without the archive nodes' answers, closeEpoch decides.
 		if refusal := s.checkUnprobedEncoder(ctx, match.MatchRecord, evidence); isEncoderActive(refusal) {
 			err = refusal
@@ -53,15 +53,21 @@ func (s *server) takeOverMatch(ctx context.Context, match store.Match, requestID
 	return s.replaceEncoder(ctx, match, keyID, evidence)
 }
 
-// checkUnprobedEncoder asks the archive nodes if only origins that have not answered can know of the encoder.
-// The coordinators alone may be cut from those.
+// checkUnprobedEncoder asks the archive nodes unless every origin has answered, because only the coordinators may be cut from one.
 func (s *server) checkUnprobedEncoder(ctx context.Context, match cluster.MatchRecord, evidence grant.Evidence) error {
-	answers := slices.DeleteFunc(slices.Clone(evidence.Origins), func(origin grant.OriginEvidence) bool { return origin.Status == nil })
-	knowsEncoder := func(origin grant.OriginEvidence) bool { return origin.Status.ConnectedEpoch == match.Epoch }
-	if len(match.Archives) == 0 || len(answers) > 0 && len(answers) == len(evidence.Origins) || slices.ContainsFunc(answers, knowsEncoder) {
+	isUnprobed := func(origin grant.OriginEvidence) bool { return origin.Status == nil }
+	if len(match.Archives) == 0 || len(evidence.Origins) > 0 && !slices.ContainsFunc(evidence.Origins, isUnprobed) {
 		return nil
 	}
 	return s.checkArchiveIdle(ctx, match)
+}
+
+// hasConnectedOrigin reports whether an origin to which the encoder of epoch has connected has answered.
+// A takeover then saves the wait of checkUnprobedEncoder, during which viewers would be frozen.
+func hasConnectedOrigin(evidence grant.Evidence, epoch uint32) bool {
+	return slices.ContainsFunc(evidence.Origins, func(origin grant.OriginEvidence) bool {
+		return origin.Status != nil && origin.Status.ConnectedEpoch == epoch
+	})
 }
 
 // waitForClosing returns once the record has changed. If the request that is closing its epoch

@@ -12,6 +12,4 @@
 
 **Cost.** One more request after each empty list, which includes each start under a new ID, within the same 200 ms. An ID whose 48-bit hash equals that of a moved match cannot be used: about 1 in 30 million with 8.64 million matches.
 
-**The first fix blocked the IDs of a clone.** A second independent model tester cloned a cluster and gave it another prefix. Its etcd had the hashes of the moved IDs, so each lookup, start and deletion of one was `unavailable` for good.
-Such a lookup now writes an empty object, and repeats its list once the store lists that object. Storing the location beside the hashes was rejected, because existing clones have no such record.
-`TestCloneWithAnotherPrefixHasNoMovedMatch` failed without it. It costs four more requests in that case.
+**It blocks the moved IDs of a clone,** which is [HG367](hg367-clone-cannot-use-moved-ids.md).

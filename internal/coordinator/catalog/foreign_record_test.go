@@ -1,11 +1,8 @@
 package catalog
 
 import (
-	"errors"
 	"testing"
-	"time"
 
-	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/objectstore/bucket"
 	"tuvalo.example/spectator/internal/testing/s3test"
 	"tuvalo.example/spectator/internal/testing/testenv"
@@ -24,22 +21,4 @@ func TestOutageAfterARestoreOfVideoHidesNoRecordingOfAnotherDirectory(t *testing
 	testenv.RequireNoError(t, f.ImportMatches(t.Context()))
 	f.SetFault(nil)
 	f.requireRecording(moved, "an outage")
-}
-
-// The etcd of a clone has the hashes of the IDs that its original has moved to another prefix.
-func TestCloneWithAnotherPrefixHasNoMovedMatch(t *testing.T) {
-	t.Parallel()
-	f := newMovingFixture(t)
-	f.moveMatch("final")
-	f.config.URL += "-clone"
-	f.openTier()
-	var match store.Match
-	testenv.WaitUntil(t, 30*time.Second, func() (err error) {
-		var doubt error
-		match, doubt, err = f.tier.LookUpID(t.Context(), "final", true)
-		return errors.Join(doubt, err)
-	})
-	if match.Revision != 0 {
-		t.Errorf("the clone has the match %+v, expected none", match)
-	}
 }

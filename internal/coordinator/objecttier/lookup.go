@@ -106,8 +106,7 @@ func (t *Tier) findShared(ctx context.Context, name string, guard store.ReleaseG
 	}
 }
 
-// findRecords is bucket.Bucket.FindByID, but believes an answer that contradicts guard only if lists work, as they do
-// for a clone with another prefix. guard must have been read before.
+// findRecords is bucket.Bucket.FindByID, but fails if the answer contradicts guard, which must have been read before.
 func (t *Tier) findRecords(ctx context.Context, name string, guard store.ReleaseGuard) ([]bucket.Record, error) {
 	records, err := t.bucket.FindByID(ctx, name)
 	if err != nil || len(records) > 0 || !guard.HasID {
@@ -115,11 +114,9 @@ func (t *Tier) findRecords(ctx context.Context, name string, guard store.Release
 	}
 	tombstones, err := t.bucket.ListTombstones(ctx, name)
 	if err == nil && len(tombstones) == 0 {
-		if err = t.bucket.CheckLists(ctx); err == nil {
-			records, err = t.bucket.FindByID(ctx, name) // the lists may have recovered since the first call
-		}
+		err = fmt.Errorf("match %q has moved, but the object store lists neither its record nor its tombstone", name)
 	}
-	return records, t.redactError(err)
+	return nil, t.redactError(err)
 }
 
 func (t *Tier) redactError(err error) error {

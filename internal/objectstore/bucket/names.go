@@ -21,7 +21,6 @@ const (
 	aliasPrefix     = "/aliases/"
 	tombstonePrefix = "/deleted/"
 	ownerPrefix     = "/owners/"
-	listProbeName   = "/list-probe"
 
 	// separator precedes every character of a match ID, so names are in the order of their IDs.
 	separator = "!"

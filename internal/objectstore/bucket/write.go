@@ -145,20 +145,3 @@ func (b *Bucket) deleteSelected(ctx context.Context, prefix string, isSelected f
 	}
 	return err
 }
-
-// CheckLists writes an empty object to this cluster's directory, and returns an error unless a list has it.
-func (b *Bucket) CheckLists(ctx context.Context) error {
-	owned := b.listOwned()
-	if len(owned) == 0 {
-		return errors.New("the cluster has no directory in the object store yet")
-	}
-	name := owned[0] + listProbeName
-	if err := b.Client.PutObject(ctx, name, nil); err != nil {
-		return err
-	}
-	names, _, err := b.Client.ListNames(ctx, name, "", 1)
-	if err == nil && len(names) == 0 {
-		return fmt.Errorf("the object store has stored %s, but does not list it", name)
-	}
-	return err
-}

@@ -18,7 +18,8 @@ func (p *plan) hideUnreleased() error {
 	}
 	released, last := nodeapi.FindReleased(p.sources), p.union.GetLastFrame()
 	// The encoder of an alias saves without making its match live.
-	precedesInterruption := p.match.Abandoned && p.match.Match == p.key.Name() && p.match.Decision.GetEpoch(last.Epoch).Frames.Contains(last.Sequence)
+	precedesInterruption := p.match.Abandoned && p.match.IsInterruptionSettled && p.match.Match == p.key.Name() &&
+		p.match.Decision.GetEpoch(last.Epoch).Frames.Contains(last.Sequence)
 	if !p.match.IsWithholding() && !p.union.HasEnd() && (precedesInterruption || released.Compare(last) >= 0) {
 		if last.Epoch > 0 && last.Epoch < p.lastEpoch {
 			// An epoch without frames is hidden again when an encoder returns, so it must not settle the last GOP before it.
