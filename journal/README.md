@@ -597,6 +597,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [HG361: The chart's rolling update stopped when archive disks or etcd were full](bugs/hg361-rolling-update-stops-without-space.md)
 - [HG362: The encoder of an interrupted match got no replacement origin](bugs/hg362-interrupted-match-gets-no-origin.md)
 - [HG363: An encoder kept asking a coordinator without a quorum for origins](bugs/hg363-origin-list-without-a-quorum.md)
+- [HG367: A clone with another prefix answers `unavailable` for every moved ID](bugs/hg367-clone-cannot-use-moved-ids.md)
 
 ## Bugs: other broken promises
 
