@@ -19,6 +19,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [An independent check of release 1.0.0](decisions/release-check.md)
 - [What the capacity benchmark measures](decisions/capacity-benchmark.md)
 - [The capacity of 1.0.0](decisions/release-measurements.md)
+- [The checks of 1.1.0](decisions/checks-of-1.1.0.md)
 
 ## Choosing frames for weak links
 
