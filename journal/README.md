@@ -267,6 +267,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [LD321: A closed connection lost the race to its encoder's next one on another node](bugs/ld321-closed-stream-on-another-node.md)
 - [LD362: An origin that was cut from the coordinators kept a sending match interrupted and unsaved](bugs/ld362-cut-origin-keeps-match-interrupted.md)
 - [LD366: An origin that the coordinators had added to a delayed match hid its encoder](bugs/ld366-added-origin-hides-encoder.md)
+- [LD367: A live input at a low frame rate with early audio loses a GOP after congestion](bugs/ld367-early-audio-costs-a-gop.md)
 
 ## Bugs: security
 
@@ -488,6 +489,8 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [WA376: A removed archive node and a node with an expired certificate passed `/readyz`](bugs/wa376-readyz-of-unusable-nodes.md)
 - [WA377: A second seek to the same time left a later score on screen](bugs/wa377-repeated-seek-emits-later-events.md)
 - [WA380: The replay of a finished match could shrink before its decision](bugs/wa380-undecided-replay-has-unsaved-frames.md)
+- [WA381: Video that catches up with its audio by dropping pictures stays out of sync](bugs/wa381-video-catches-up-out-of-sync.md)
+- [WA382: A coordinator without `--object-store` describes a restored match by its outdated copies](bugs/wa382-outdated-copies-without-object-store.md)
 
 ## Bugs: crashes, hangs and outages
 
@@ -599,6 +602,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [HG362: The encoder of an interrupted match got no replacement origin](bugs/hg362-interrupted-match-gets-no-origin.md)
 - [HG363: An encoder kept asking a coordinator without a quorum for origins](bugs/hg363-origin-list-without-a-quorum.md)
 - [HG367: A clone with another prefix answers `unavailable` for every moved ID](bugs/hg367-clone-cannot-use-moved-ids.md)
+- [HG368: An upload fails if the gateway waits over 20 s before it reads it](bugs/hg368-gateway-reads-upload-late.md)
 
 ## Bugs: other broken promises
 
