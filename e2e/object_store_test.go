@@ -241,6 +241,15 @@ func checkOutageOfTheObjectStore(t *testing.T, server *s3test.Server) {
 		t.Fatalf("the record after the restore is %+v", record)
 	}
 	c.waitForAnswer(protocol.CodeMatchEnded, func() error { return c.requestGrant("stored") })
+	// etcd can have a released record until the mover's next pass, and would then answer for it during the outage.
+	testenv.WaitUntil(t, testcluster.Timeout, func() error {
+		output, err := c.RunCommand(t, "backup", "--output="+backupPath)
+		if err == nil && !strings.Contains(output, "Wrote 0 match records") {
+			t.Log("etcd still has a record:", output)
+			return fmt.Errorf("the backup has printed %q, expected no record", output)
+		}
+		return err
+	})
 
 	c.SetFault(holdRequest)
 	c.publishMatches("during", "dropped") // before any probe has failed

@@ -750,3 +750,4 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [T43: The outage of `network_uplinks` could precede its viewers' first frame](bugs/t43-uplink-outage-precedes-first-frame.md)
 - [T50: A test waited for two named nodes after a save that proves any two](bugs/t50-saved-names-no-nodes.md)
 - [T51: A hidden node could still vote](bugs/t51-hidden-node-votes.md)
+- [T52: During an outage of the bucket, a test got `match_ended` instead of `unavailable`](bugs/t52-etcd-answers-for-a-moved-match.md)

@@ -35,4 +35,5 @@ A rolling upgrade of all roles from 1.0.0, during a match without a delay, cost 
 
 ## CI
 
-The first clean run failed twice in one test, which is in [T50](../bugs/t50-saved-names-no-nodes.md). Several new tests of the coordinator had only about 10 contended repetitions when they landed, and 50 later.
+The first clean run failed twice in one test, which is in [T50](../bugs/t50-saved-names-no-nodes.md). The second passed on `3a2686a1`. The third failed once, which is [T52](../bugs/t52-etcd-answers-for-a-moved-match.md), and was stopped. No whole run has passed after `3a2686a1`; only tests and docs have changed since.
+Several new tests of the coordinator had only about 10 contended repetitions when they landed, and 50 later.
